@@ -2,8 +2,6 @@ package io.crossdock.master;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.crossdock.scheduler.placement.PlacementManager;
-import io.crossdock.protocol.placement.ShardReport;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -48,6 +46,7 @@ import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
+import io.crossdock.protocol.placement.ShardReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
@@ -68,6 +67,7 @@ import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.scheduler.membership.WorkerClockQuorum;
 import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.membership.WorkerVerifier;
+import io.crossdock.scheduler.placement.PlacementManager;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.scheduler.stage.RecentQueries;
 import io.crossdock.scheduler.stage.StageSummary;

@@ -1,12 +1,9 @@
 package io.crossdock.worker;
 
-import io.crossdock.plan.scan.PlacementMap;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Collection;
 import io.crossdock.connectors.cache.CacheMembers;
 import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentStore;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.WorkerList;
 import io.crossdock.protocol.MasterMessage.WorkerListChange;
@@ -15,15 +12,18 @@ import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStore;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Applies the masters' worker lists and placement maps to the segment store and the disk cache. Each master has its
- * own failure detector.
+ * Applies the masters' worker lists and placement maps to the segment store and the disk cache.
+ * Each master has its own failure detector.
  */
 final class PeerDirectory {
   /** Most jobs end sooner, and the copies would compete with the recovery from the loss. */

@@ -1,7 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.protocol.placement.ShardReport;
-import io.crossdock.protocol.placement.UpdateMap;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentId;
@@ -31,6 +29,8 @@ import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
+import io.crossdock.protocol.placement.ShardReport;
+import io.crossdock.protocol.placement.UpdateMap;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;

@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.protocol.placement.ShardReport;
 import io.crossdock.protocol.MasterMessage.WorkerList;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage;
@@ -10,6 +9,7 @@ import io.crossdock.protocol.WorkerMessage.LiveJobs;
 import io.crossdock.protocol.WorkerMessage.Register;
 import io.crossdock.protocol.derived.CopyReport;
 import io.crossdock.protocol.derived.EntryReport;
+import io.crossdock.protocol.placement.ShardReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NettyTransport;

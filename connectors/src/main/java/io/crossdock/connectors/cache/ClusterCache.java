@@ -1,12 +1,12 @@
 package io.crossdock.connectors.cache;
 
-import io.crossdock.plan.scan.PlacementMap;
 import com.google.common.collect.Lists;
 import io.crossdock.connectors.cache.CacheMembers.Member;
 import io.crossdock.connectors.cache.CacheMessage.OfferPages;
 import io.crossdock.connectors.cache.CacheMessage.OfferReason;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NodeAddress;

@@ -202,7 +202,9 @@ final class RowGroupQueue {
   private void planNextRowGroup(OpeningSplit split) {
     ScanFile file = split.file().join();
     Section section =
-        file.key.isSortedCopy() ? Section.ofRowGroups(file.key, 0, file.key.sizeBytes(), 0) : split.section();
+        file.key.isSortedCopy()
+            ? Section.ofRowGroups(file.key, 0, file.key.sizeBytes(), 0)
+            : split.section();
     long sectionBytes = section.endOffset() - section.startOffset();
     List<RowGroupMetadata> rowGroups = file.footer.rowGroups();
     while (nextRowGroup < rowGroups.size()) {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.crossdock.plan.scan.PlacementMap;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.connectors.cache.CacheMembers.Member;
 import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
@@ -187,8 +187,12 @@ class ClusterCacheTest {
 
   private static List<Section> listSections(Blob file) {
     return LongStream.iterate(0, start -> start < file.sizeBytes(), start -> start + SECTION_BYTES)
-        .mapToObj(
-            start -> Section.ofRowGroups(file, start, Math.min(file.sizeBytes(), start + SECTION_BYTES), (int) (start / SECTION_BYTES)))
+        .mapToObj(start ->
+            Section.ofRowGroups(
+                file,
+                start,
+                Math.min(file.sizeBytes(), start + SECTION_BYTES),
+                (int) (start / SECTION_BYTES)))
         .toList();
   }
 
@@ -397,7 +401,9 @@ class ClusterCacheTest {
       node.cache()
           .setMembers(
               new CacheMembers(
-                  node.member(), List.of(new Member("frozen", 1, frozen.getLocalAddress())), createMap(List.of("frozen", "worker"))));
+                  node.member(),
+                  List.of(new Member("frozen", 1, frozen.getLocalAddress())),
+                  createMap(List.of("frozen", "worker"))));
       if (isSuspected) {
         node.cache().suspectPeer(frozen.getLocalAddress());
       }
@@ -494,7 +500,8 @@ class ClusterCacheTest {
     Blob small = new Blob(blob.location(), 40, 0);
     nodes.getLast().cache().copyFromOwners(small, IoClass.QUERY).join();
     writeFile(nodes.getFirst(), small);
-    waitUntilCached(listOwners(Section.ofMetadata(small)).getFirst(), Section.ofRowGroups(small, 0, 40, 0));
+    waitUntilCached(
+        listOwners(Section.ofMetadata(small)).getFirst(), Section.ofRowGroups(small, 0, 40, 0));
     for (Node node : nodes) {
       byte[] bytes = new byte[40];
       node.cache().copyFromOwners(small, IoClass.QUERY).join();

@@ -2,11 +2,11 @@ package io.crossdock.plan.scan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workers that hold each shard. Only the leader creates a version, and logs it before any node
@@ -55,8 +55,8 @@ public record PlacementMap(
   }
 
   /**
-   * Returns a copy with new arrays, in which only {@code newWorkerNames} keep their replicas. {@code
-   * newShardCount} is a power of two, and at least the current count.
+   * Returns a copy with new arrays, in which only {@code newWorkerNames} keep their replicas.
+   * {@code newShardCount} is a power of two, and at least the current count.
    */
   public PlacementMap reindex(List<String> newWorkerNames, int newShardCount) {
     int[] newIndexes = workerNames.stream().mapToInt(newWorkerNames::indexOf).toArray();

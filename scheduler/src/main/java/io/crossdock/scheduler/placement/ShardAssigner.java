@@ -115,7 +115,10 @@ public final class ShardAssigner {
                 (index, worker) ->
                     domains[worker] == domains[firsts[index]]
                         ? INVALID_COST
-                        : (int) (pairCounts[firsts[index]][worker] * coreCount / holders.get(worker).coreCount()));
+                        : (int)
+                            (pairCounts[firsts[index]][worker]
+                                * coreCount
+                                / holders.get(worker).coreCount()));
         pairCounts[firsts[shard]][seconds[shard]]++;
       }
     }
@@ -195,7 +198,9 @@ public final class ShardAssigner {
           : 1.0 + takenCounts[worker] - deficits[worker];
     }
 
-    /** Returns the cheapest of the next workers. One exceeds its quota only if no other is valid. */
+    /**
+     * Returns the cheapest of the next workers. One exceeds its quota only if no other is valid.
+     */
     int selectWorker(int shard, IntBinaryOperator costFunction) {
       List<Integer> candidates = new ArrayList<>();
       int selected = NONE;

@@ -2,13 +2,12 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.plan.scan.PlacementMap;
-import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

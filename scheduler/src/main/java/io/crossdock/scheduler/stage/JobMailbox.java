@@ -2,10 +2,10 @@ package io.crossdock.scheduler.stage;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.JobCounters;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -50,7 +50,9 @@ final class JobMailbox implements RunningJob {
       BiConsumer<JobMailbox, JobCoordinator> endListener) {
     this.executor = executor;
     this.endListener = endListener;
-    job = new JobCoordinator(spec, budgets, copyInventory, placement, event -> postEvent(_ -> event.run()));
+    job =
+        new JobCoordinator(
+            spec, budgets, copyInventory, placement, event -> postEvent(_ -> event.run()));
   }
 
   JobSpec getSpec() {

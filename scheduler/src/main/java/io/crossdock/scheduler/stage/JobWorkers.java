@@ -1,13 +1,13 @@
 package io.crossdock.scheduler.stage;
 
 import io.crossdock.plan.scan.PlacementMap;
-import java.util.function.Supplier;
 import io.crossdock.rpc.NodeAddress;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One job's view of the workers, which changes only between its events, and its slots on them. */

@@ -2,8 +2,8 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.plan.scan.PlacementMap;
 import com.google.common.collect.ImmutableMap;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.RunningTask;
 import io.crossdock.protocol.WorkerMessage;
@@ -71,7 +71,9 @@ public final class QueryScheduler implements Membership.Listener {
    * same id, which is of an older epoch, is abandoned.
    */
   public RunningJob submitJob(JobSpec spec) {
-    JobMailbox mailbox = new JobMailbox(spec, budgets, copyInventory, this::getPlacementMap, executor, this::removeJob);
+    JobMailbox mailbox =
+        new JobMailbox(
+            spec, budgets, copyInventory, this::getPlacementMap, executor, this::removeJob);
     JobMailbox previous;
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> current = workers;

@@ -1,7 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.plan.scan.PlacementMap;
-import java.util.Set;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.crossdock.metastore.job.StageLayout;
@@ -9,6 +7,7 @@ import io.crossdock.metastore.job.StageLayout.SplitReference;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
 import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

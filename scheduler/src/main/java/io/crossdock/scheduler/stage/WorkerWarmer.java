@@ -1,9 +1,8 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.plan.Split;
 import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.scan.ShardSet;
-import java.util.stream.IntStream;
-import io.crossdock.plan.Split;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
@@ -23,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -135,8 +135,7 @@ public final class WorkerWarmer implements Membership.Listener {
     }
   }
 
-  private void replayPlans(
-      LiveWorker worker, List<Sample> plans, QueryScheduler replayScheduler) {
+  private void replayPlans(LiveWorker worker, List<Sample> plans, QueryScheduler replayScheduler) {
     long startNanos = System.nanoTime();
     AtomicInteger replayedCount = new AtomicInteger();
     List<Callable<Integer>> queries = new ArrayList<>();

@@ -163,7 +163,9 @@ class PlacementTest {
             / Math.max(oldCount, newCount);
     assertThat((double) countCopies(before.map(), after.map())).isLessThan(1.1 * minCopyCount);
     assertThat(measureScanImbalance(after.map()))
-        .isLessThan(Math.max(1.3, 1.05 * measureScanImbalance(startCluster(createHolders(newCount)).map())));
+        .isLessThan(
+            Math.max(
+                1.3, 1.05 * measureScanImbalance(startCluster(createHolders(newCount)).map())));
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.crossdock.scheduler.stage;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.scheduler.placement.Placements;
 import com.google.common.collect.Maps;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -32,6 +31,7 @@ import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;

@@ -67,14 +67,15 @@ final class RandomPlans {
               .<Split>mapToObj(i ->
                   new Split.File(
                       new FileSplit(
-                          (id % 2 == 0 ? "s3://bucket/file-" : "file-") + id,
-                          100,
-                          0,
-                          i,
-                          i + 1,
-                          random.nextInt(300_000),
-                          null,
-                          null).withRowGroupIndex(i)))
+                              (id % 2 == 0 ? "s3://bucket/file-" : "file-") + id,
+                              100,
+                              0,
+                              i,
+                              i + 1,
+                              random.nextInt(300_000),
+                              null,
+                              null)
+                          .withRowGroupIndex(i)))
               .toList());
     }
     if (hasLimits && depth == 0 && random.nextBoolean()) {

@@ -2,13 +2,13 @@ package io.crossdock.scheduler.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.vector.WorkloadClass;
 import java.util.HashMap;
 import java.util.List;

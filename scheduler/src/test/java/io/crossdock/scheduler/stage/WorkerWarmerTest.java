@@ -2,20 +2,20 @@ package io.crossdock.scheduler.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.MasterMessage.StartTasks;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
+import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
@@ -46,7 +46,8 @@ class WorkerWarmerTest {
     TaskAssignment replayed = waitForTask(newWorker, REPLAY_ID);
     assertThat(replayed.splits().get(0))
         .isNotEmpty()
-        .allMatch(split -> newWorker.identity.name().equals(map.findReplica(split.getPlacementHash(), _ -> true)));
+        .allMatch(split ->
+            newWorker.identity.name().equals(map.findReplica(split.getPlacementHash(), _ -> true)));
     assertThat(listTasks(oldWorker, REPLAY_ID)).isEmpty();
 
     submitQuery();
