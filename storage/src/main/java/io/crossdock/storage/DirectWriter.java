@@ -3,58 +3,30 @@ package io.crossdock.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Writes to local files past the page cache, so that bulk data never delays another thread's fsync.
  */
 public final class DirectWriter {
   /** Positions and lengths of direct writes are multiples of this. */
-  public static final int ALIGNMENT_BYTES = 4096;
+  public static final int ALIGNMENT_BYTES = DirectFiles.ALIGNMENT_BYTES;
 
-  private static final int BUFFER_BYTES = 1 << 20;
-
-  private static final OpenOption DIRECT = findDirectOption();
-
-  private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
-  private final boolean isSupported;
+  private final DirectFiles files;
 
   /** Tests whether the file system of {@code directory} supports direct I/O. */
-  public DirectWriter(Path directory) throws IOException {
-    Path probe = Files.createTempFile(directory, "direct", ".probe");
-    boolean succeeded = true;
-    try {
-      writeDirect(probe, 0, List.of(new byte[ALIGNMENT_BYTES]));
-    } catch (IOException | UnsupportedOperationException e) {
-      succeeded = false;
-    } finally {
-      Files.delete(probe);
-    }
-    isSupported = succeeded;
-  }
-
-  /** A direct reference to the class causes a compiler warning that cannot be suppressed. */
-  private static OpenOption findDirectOption() {
-    try {
-      return (OpenOption)
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("the JDK lacks the module jdk.unsupported", e);
-    }
+  public DirectWriter(Path directory) {
+    files = DirectFiles.probeDirectory(directory);
   }
 
   /**
    * Writes aligned {@code chunks} from {@code position} on, and leaves no dirty page. Thread-safe.
    */
   public void write(Path file, long position, List<byte[]> chunks) throws IOException {
-    if (isSupported) {
+    if (files.isDirect()) {
       writeDirect(file, position, chunks);
     } else {
       writeBuffered(file, position, chunks, true);
@@ -86,14 +58,9 @@ public final class DirectWriter {
   }
 
   private void writeDirect(Path file, long position, List<byte[]> chunks) throws IOException {
-    ByteBuffer buffer =
-        Objects.requireNonNullElseGet(
-            freeBuffers.poll(),
-            () ->
-                ByteBuffer.allocateDirect(BUFFER_BYTES + ALIGNMENT_BYTES)
-                    .alignedSlice(ALIGNMENT_BYTES));
+    ByteBuffer buffer = files.takeBuffer();
     try (FileChannel channel =
-        FileChannel.open(file, getOpenMode(position), StandardOpenOption.WRITE, DIRECT)) {
+        files.openChannel(file, getOpenMode(position), StandardOpenOption.WRITE)) {
       channel.position(position);
       for (byte[] chunk : chunks) {
         for (int offset = 0; offset < chunk.length; ) {
@@ -107,7 +74,7 @@ public final class DirectWriter {
       }
       drainBuffer(buffer, channel);
     } finally {
-      freeBuffers.add(buffer.clear());
+      files.returnBuffer(buffer);
     }
   }
 

@@ -10,8 +10,6 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.lang.ref.Reference;
-import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Set;
@@ -158,24 +156,6 @@ public final class PageCacheFile implements AutoCloseable {
       done += count;
     }
     return true;
-  }
-
-  /** Like {@link #tryRead}, for the remaining bytes of {@code destination}. */
-  public boolean tryFillBuffer(long position, ByteBuffer destination) {
-    try {
-      if (destination.hasArray()) {
-        return tryCopyToArray(
-            position,
-            destination.array(),
-            destination.arrayOffset() + destination.position(),
-            destination.remaining());
-      }
-      return tryReadToAddress(
-          position, MemorySegment.ofBuffer(destination).address(), destination.remaining());
-    } finally {
-      destination.position(destination.limit());
-      Reference.reachabilityFence(destination);
-    }
   }
 
   private boolean tryReadToAddress(long position, long address, int length) {

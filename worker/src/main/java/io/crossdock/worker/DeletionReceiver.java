@@ -1,6 +1,6 @@
 package io.crossdock.worker;
 
-import io.crossdock.connectors.cache.ClusterCache;
+import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.protocol.DeletionProgress;
 import io.crossdock.protocol.EvictFiles;
 import io.crossdock.storage.DeletedFiles;
@@ -22,7 +22,7 @@ final class DeletionReceiver {
   private static final long NO_INDEX = -1;
 
   private final WorkerContext context;
-  private final ClusterCache diskCache;
+  private final ShardStore shardStore;
   private final DerivedDataService derivedData;
   private final StreamWorker streams;
   private final EvictionQueue evictions = new EvictionQueue(this::evictFiles);
@@ -32,11 +32,11 @@ final class DeletionReceiver {
 
   DeletionReceiver(
       WorkerContext context,
-      ClusterCache diskCache,
+      ShardStore shardStore,
       DerivedDataService derivedData,
       StreamWorker streams) {
     this.context = context;
-    this.diskCache = diskCache;
+    this.shardStore = shardStore;
     this.derivedData = derivedData;
     this.streams = streams;
   }
@@ -53,7 +53,7 @@ final class DeletionReceiver {
   private synchronized void applyProgress(DeletionProgress progress) {
     if (appliedIndex == NO_INDEX) {
       // The check at the start precedes the registration.
-      diskCache.checkLoadedFiles();
+      shardStore.checkLoadedFiles();
     } else if (appliedIndex < progress.previousIndex()) {
       LOG.warn(
           "This worker has missed deletions of files, and discards its derived data and memory caches");
@@ -63,7 +63,7 @@ final class DeletionReceiver {
   }
 
   private void evictFiles(EvictFiles message) {
-    diskCache.evictFiles(message.locations());
+    shardStore.evictFiles(message.locations());
     derivedData.evictFiles(message);
     Set<String> locations = Set.copyOf(message.locations());
     DeletedFiles files = new DeletedFiles(locations, message.isIncomplete());
@@ -78,7 +78,7 @@ final class DeletionReceiver {
                     .segmentStore()
                     .deleteSnapshots(new DeletedFiles(locations, false)::coversPath));
     if (message.isIncomplete()) {
-      diskCache.checkAllFiles();
+      shardStore.checkAllFiles();
       streams.deleteIdleState();
     }
   }

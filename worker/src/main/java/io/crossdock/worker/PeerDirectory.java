@@ -1,7 +1,6 @@
 package io.crossdock.worker;
 
-import io.crossdock.connectors.cache.CacheMembers;
-import io.crossdock.connectors.cache.ClusterCache;
+import io.crossdock.connectors.shardStore.ShardStore;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.protocol.AttemptId;
@@ -12,17 +11,15 @@ import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStore;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Applies the masters' worker lists and placement maps to the segment store and the disk cache.
+ * Applies the masters' worker lists and placement maps to the segment store and the shard store.
  * Each master has its own failure detector.
  */
 final class PeerDirectory {
@@ -31,27 +28,23 @@ final class PeerDirectory {
 
   private final WorkerInfo localWorker;
   private final SegmentStore store;
-  private final ClusterCache cache;
+  private final ShardStore shardStore;
   private final BlobStore blobStore;
   private final Map<Connection, WorkerList> lists = new HashMap<>();
 
   private final Map<Connection, PlacementMap> maps = new HashMap<>();
   private PlacementMap map = PlacementMap.EMPTY;
-  private Collection<CacheMembers.Member> cachePeers = List.of();
+  private Map<String, NodeAddress> shardPeers = Map.of();
 
   /** Workers that have left a list and have not joined one since. */
   private final Set<NodeAddress> lostWorkers = new HashSet<>();
 
   PeerDirectory(
-      WorkerInfo localWorker, SegmentStore store, ClusterCache cache, BlobStore blobStore) {
+      WorkerInfo localWorker, SegmentStore store, ShardStore shardStore, BlobStore blobStore) {
     this.blobStore = blobStore;
     this.localWorker = localWorker;
     this.store = store;
-    this.cache = cache;
-  }
-
-  static CacheMembers.Member toCacheMember(WorkerInfo worker) {
-    return new CacheMembers.Member(worker.name(), worker.incarnation(), worker.address());
+    this.shardStore = shardStore;
   }
 
   synchronized void applyChange(Connection master, WorkerListChange change) {
@@ -85,13 +78,14 @@ final class PeerDirectory {
     // peer.
     Set<WorkerInfo> peers = new HashSet<>();
     lists.values().forEach(entry -> peers.addAll(entry.workers()));
-    lists
-        .values()
-        .forEach(entry -> peers.removeIf(peer -> entry.drainingNames().contains(peer.name())));
     lostWorkers.retainAll(peers.stream().map(WorkerInfo::address).collect(Collectors.toSet()));
     peers.removeIf(
         peer -> peer.name().equals(localWorker.name()) || lostWorkers.contains(peer.address()));
-    updateCacheMembers(peers);
+    // A draining worker still supplies its shards.
+    updateShardPeers(peers);
+    lists
+        .values()
+        .forEach(entry -> peers.removeIf(peer -> entry.drainingNames().contains(peer.name())));
     blobStore.setWorkerCount(peers.size() + 1);
     if (peers.stream()
         .anyMatch(peer -> !peer.failureDomain().equals(localWorker.failureDomain()))) {
@@ -101,24 +95,19 @@ final class PeerDirectory {
   }
 
   /** Two masters can list different incarnations of a worker. */
-  private void updateCacheMembers(Set<WorkerInfo> peers) {
-    Map<String, CacheMembers.Member> membersByName = new HashMap<>();
-    peers.stream()
-        .sorted(WorkerInfo.INCARNATION_ORDER)
-        .forEach(peer -> membersByName.put(peer.name(), toCacheMember(peer)));
-    cachePeers = membersByName.values();
-    cache.setMembers(new CacheMembers(toCacheMember(localWorker), cachePeers, map));
+  private void updateShardPeers(Set<WorkerInfo> peers) {
+    shardPeers =
+        peers.stream()
+            .sorted(WorkerInfo.INCARNATION_ORDER)
+            .collect(Collectors.toMap(WorkerInfo::name, WorkerInfo::address, (_, later) -> later));
+    shardStore.setPlacement(map, shardPeers);
   }
 
   /** Only connected masters count, because the versions of a restored cluster start again. */
   synchronized void applyMap(Connection master, PlacementMap masterMap) {
     maps.put(master, masterMap);
     map = maps.values().stream().max(Comparator.comparingLong(PlacementMap::version)).orElseThrow();
-    cache.setMembers(new CacheMembers(toCacheMember(localWorker), cachePeers, map));
-  }
-
-  synchronized PlacementMap getMap() {
-    return map;
+    shardStore.setPlacement(map, shardPeers);
   }
 
   synchronized void removeMaster(Connection master) {

@@ -1,7 +1,7 @@
 package io.crossdock.worker;
 
 import com.google.common.base.Ticker;
-import io.crossdock.connectors.cache.ClusterCache;
+import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
@@ -90,7 +90,7 @@ public final class WorkerServer implements AutoCloseable {
 
   private final WorkerContext context;
   private final DataDirectory dataDirectory;
-  private final ClusterCache diskCache;
+  private final ShardStore shardStore;
   private final long storeId;
   private final DerivedDataService derivedData;
   private final TaskManager tasks;
@@ -122,14 +122,14 @@ public final class WorkerServer implements AutoCloseable {
             config.failureDomain(),
             config.coreCount(),
             config.memoryBytes());
-    diskCache =
-        new ClusterCache(
-            new ClusterCache.Config(
+    shardStore =
+        new ShardStore(
+            new ShardStore.Config(
+                config.name(),
                 dataDirectory.getCacheDirectory(),
                 config.diskCacheBytes(),
                 config.diskCacheBytes() + config.diskCacheGrowthBytes(),
                 config.coreCount()),
-            PeerDirectory.toCacheMember(info),
             blobStore,
             ioScheduler,
             transport);
@@ -137,7 +137,7 @@ public final class WorkerServer implements AutoCloseable {
         new EntryStore(
             dataDirectory.getDerivedDirectory(),
             config.getDerivedDataLimitBytes(),
-            diskCache::getReclaimableBytes,
+            shardStore::getReclaimableBytes,
             Ticker.systemTicker());
     CopyReaders copyReaders = new CopyReaders(derivedEntries, transport);
     LocalBuckets buckets = new LocalBuckets(derivedEntries);
@@ -145,7 +145,7 @@ public final class WorkerServer implements AutoCloseable {
     Connectors connectors =
         new Connectors(
             blobStore,
-            diskCache,
+            shardStore,
             copyReaders,
             ioScheduler,
             memoryPool,
@@ -176,7 +176,7 @@ public final class WorkerServer implements AutoCloseable {
     derivedData = new DerivedDataService(context, copyReaders, buckets);
     tasks = new TaskManager(context);
     streams = new StreamWorker(context);
-    peers = new PeerDirectory(info, store, diskCache, blobStore);
+    peers = new PeerDirectory(info, store, shardStore, blobStore);
     masterLinks =
         new MasterLinks(
             master -> new MasterLink(transport, master, info, timer, this::removeMaster));
@@ -192,7 +192,7 @@ public final class WorkerServer implements AutoCloseable {
           peers.applyMap(origin.getConnection(), update.map());
           reportShards(List.of(origin.getConnection()));
         });
-    new DeletionReceiver(context, diskCache, derivedData, streams).registerHandlers();
+    new DeletionReceiver(context, shardStore, derivedData, streams).registerHandlers();
     HeapGuard.addPool(memoryPool);
   }
 
@@ -205,7 +205,7 @@ public final class WorkerServer implements AutoCloseable {
     try (DataDirectory directory = DataDirectory.lock(dataDirectory)) {
       LocalFiles.deleteRecursively(directory.getSegmentDirectory());
       return Files.getFileStore(dataDirectory).getUsableSpace()
-          + ClusterCache.measureDirectory(directory.getCacheDirectory());
+          + ShardStore.measureDirectory(directory.getCacheDirectory());
     }
   }
 
@@ -238,7 +238,7 @@ public final class WorkerServer implements AutoCloseable {
     server.warmUp(warmUpDuration);
     server.masterLinks.applyList(new MasterList(0, config.masters()));
     if (config.diskCacheGrowthBytes() > 0) {
-      server.scheduleRepeatedly(server::adaptDiskCache, DISK_CACHE_ADAPTATION_INTERVAL);
+      server.scheduleRepeatedly(server::adaptShardStore, DISK_CACHE_ADAPTATION_INTERVAL);
     }
     server.scheduleRepeatedly(server::sendHeartbeats, Duration.ofMillis(HEARTBEAT_INTERVAL_MILLIS));
     server.scheduleRepeatedly(
@@ -278,11 +278,11 @@ public final class WorkerServer implements AutoCloseable {
   }
 
   /** Measures the free space on an I/O thread, so that a stalled disk delays no heartbeat. */
-  private void adaptDiskCache() {
+  private void adaptShardStore() {
     File directory = context.config().dataDirectory().toFile();
     context
         .ioScheduler()
-        .run(IoClass.QUERY, () -> diskCache.adaptCapacity(directory.getUsableSpace()));
+        .run(IoClass.QUERY, () -> shardStore.adaptCapacity(directory.getUsableSpace()));
   }
 
   private void scheduleRepeatedly(Runnable action, Duration interval) {
@@ -323,7 +323,7 @@ public final class WorkerServer implements AutoCloseable {
       case ReleaseJob(String jobId, long epoch) -> tasks.releaseJob(jobId, epoch);
       case AdoptJob adoption -> origin.reply(tasks.adoptJob(adoption, master));
       case MasterMessage.Probe _ -> master.send(Lane.CONTROL, new WorkerMessage.ProbeReply());
-      case MasterMessage.SuspectPeers suspects -> suspects.peers().forEach(diskCache::suspectPeer);
+      case MasterMessage.SuspectPeers suspects -> suspects.peers().forEach(shardStore::suspectPeer);
       case ListTasks _ -> origin.reply(new RunningTasks(tasks.listDrivers()));
     }
   }
@@ -366,8 +366,8 @@ public final class WorkerServer implements AutoCloseable {
     ShardReport report =
         new ShardReport(
             storeId,
-            diskCache.hasData(),
-            peers.getMap().findFillingShards(context.config().name()));
+            shardStore.hasData(),
+            shardStore.getFilledShards());
     masters.forEach(master -> master.send(Lane.CONTROL, report));
   }
 
@@ -484,7 +484,7 @@ public final class WorkerServer implements AutoCloseable {
     derivedData.close();
     context.cpuScheduler().close();
     context.segmentStore().close();
-    diskCache.close();
+    shardStore.close();
     context.ioScheduler().close();
     context.blobStore().close();
     dataDirectory.close();

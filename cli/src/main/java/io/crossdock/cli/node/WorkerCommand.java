@@ -31,7 +31,7 @@ public final class WorkerCommand implements Callable<Integer> {
   private static final double DEFAULT_DISK_FRACTION = 0.9;
 
   private static final double MIN_DISK_CACHE_FRACTION = 0.25;
-  private static final double MAX_DISK_CACHE_FRACTION = 0.8;
+  private static final double MAX_DISK_CACHE_FRACTION = 0.7;
 
   /** The cache's index is in the heap, with an entry for each 256 KiB to 8 MiB. */
   private static final int MAX_DISK_CACHE_BYTES_PER_POOL_BYTE = 64;
@@ -78,7 +78,7 @@ public final class WorkerCommand implements Callable<Integer> {
       paramLabel = "SIZE",
       converter = ByteSizeConverter.class,
       description =
-          "Limit of the local copies of S3 table files, and half the limit of derived data (default: a quarter of the free space, which the copies exceed up to 80%% while it is unused; at most 64 times the pool).")
+          "Limit of the local copies of S3 table files, and half the limit of derived data (default: a quarter of the free space, which the copies exceed up to 70%% while it is unused; at most 64 times the pool).")
   private @Nullable Long diskCacheBytes;
 
   @Option(

@@ -1,25 +1,22 @@
 package io.crossdock.connectors.cache;
 
-import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.storage.IoClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The cache of remote files, as scans and table writes use it. Thread-safe. It never changes a
- * result: what it cannot supply, the caller reads from the blob store.
- */
+/** The {@link ShardStore}, as scans and table writes use it. Thread-safe. */
 public interface BlobCache {
-  /** Receives the bytes of a new file in order, from one thread at a time. The methods block. */
+  /** Receives the bytes of a new file in order, from one thread at a time. */
   interface FileCopy {
-    void appendBytes(byte[] bytes, int offset, int length);
+    /** {@code rowGroupOffsets} has all row groups that start up to the end of the bytes. Blocks. */
+    void appendBytes(byte[] bytes, int offset, int length, List<Long> rowGroupOffsets);
 
-    /** Called once the file is durable in the blob store. */
-    void finishFile(List<Long> rowGroupOffsets);
+    /** Called once the file is durable in the blob store. Never blocks. */
+    void finishFile();
   }
 
-  /** A cache that stores nothing. */
+  /** For scans and writes of local files only. */
   BlobCache DISABLED =
       new BlobCache() {
         @Override
@@ -28,25 +25,14 @@ public interface BlobCache {
         }
 
         @Override
-        public CompletableFuture<Boolean> loadRanges(
-            Section section, List<ByteRange> ranges, IoClass ioClass, String jobId) {
-          return CompletableFuture.completedFuture(false);
-        }
-
-        @Override
-        public CompletableFuture<Void> copyFromOwners(Blob blob, IoClass ioClass) {
-          return CompletableFuture.allOf();
-        }
-
-        @Override
-        public boolean tryRead(
-            Blob blob, long position, byte[] destination, int offset, int length) {
-          return false;
+        public CompletableFuture<Void> readRanges(
+            Section section, List<RangeRead> reads, IoClass ioClass, String jobId) {
+          throw new IllegalStateException("there is no shard store to read " + section);
         }
 
         @Override
         public @Nullable FileCopy startWriteThrough(
-            String location, int rowGroupsPerSplit, IoClass ioClass) {
+            Blob blob, int rowGroupsPerSplit, IoClass ioClass) {
           return null;
         }
       };
@@ -59,29 +45,13 @@ public interface BlobCache {
   boolean recordScan(Section section, IoClass ioClass);
 
   /**
-   * Brings {@code ranges} to the local disk if they are admitted, and gives whether they are there.
-   * The future fails only if the blob store does. Never blocks.
+   * Fills {@code reads} from the local disk, a replica or the blob store. Fails only if the blob
+   * store does, or with a {@link java.nio.file.NoSuchFileException} if no replica supplies a derived
+   * object. Never blocks.
    */
-  CompletableFuture<Boolean> loadRanges(
-      Section section, List<ByteRange> ranges, IoClass ioClass, String jobId);
+  CompletableFuture<Void> readRanges(
+      Section section, List<RangeRead> reads, IoClass ioClass, String jobId);
 
-  /** Brings to the local disk what the owners of a small object have of it. Never blocks. */
-  CompletableFuture<Void> copyFromOwners(Blob blob, IoClass ioClass);
-
-  /** Reads from the local disk. Returns false if a part of the range is missing or corrupt. */
-  boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length);
-
-  /** Returns whether the local disk has all of {@code ranges}. Never blocks. */
-  default boolean hasRanges(Blob blob, List<ByteRange> ranges) {
-    return false;
-  }
-
-  /** Like {@link #tryRead}, but also returns false instead of waiting for the disk. */
-  default boolean tryReadInline(
-      Blob blob, long position, byte[] destination, int offset, int length) {
-    return false;
-  }
-
-  /** Returns null if the new file at the unique {@code location} is not worth caching. */
-  @Nullable FileCopy startWriteThrough(String location, int rowGroupsPerSplit, IoClass ioClass);
+  /** Returns null if the new {@code blob}, whose location is unique, is not worth storing. */
+  @Nullable FileCopy startWriteThrough(Blob blob, int rowGroupsPerSplit, IoClass ioClass);
 }

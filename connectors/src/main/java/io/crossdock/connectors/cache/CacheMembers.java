@@ -1,51 +1,81 @@
 package io.crossdock.connectors.cache;
 
+import java.util.stream.Stream;
 import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.rpc.NodeAddress;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** The live workers and the placement map, as this worker knows them. Immutable. */
-public final class CacheMembers {
-  /** One worker process. */
-  public record Member(String name, long incarnation, NodeAddress address) {}
+/** The placement map and the live workers, as this worker knows them. Immutable. */
+final class CacheMembers {
+  /** What this worker is for a section. A filling replica, or a reader of a shared one, is first. */
+  enum Role {
+    NONE,
+    SECOND,
+    FIRST
+  }
 
-  private final Member localMember;
-  private final Map<String, Member> membersByName = new HashMap<>();
-  private final PlacementMap map;
+  final String localName;
+  final PlacementMap map;
+  private final int localIndex;
+  private final Map<String, NodeAddress> peerAddressesByName;
 
-  /** The names of {@code peers} and {@code localMember} are distinct. */
-  public CacheMembers(Member localMember, Collection<Member> peers, PlacementMap map) {
-    this.localMember = localMember;
+  /** {@code peerAddressesByName} lacks {@code localName}. */
+  CacheMembers(String localName, Map<String, NodeAddress> peerAddressesByName, PlacementMap map) {
+    this.localName = localName;
+    this.peerAddressesByName = peerAddressesByName;
     this.map = map;
-    peers.forEach(peer -> membersByName.put(peer.name(), peer));
-    membersByName.put(localMember.name(), localMember);
+    localIndex = map.workerNames().indexOf(localName);
   }
 
-  boolean isLocal(Member member) {
-    return member.equals(localMember);
+  boolean isInMap() {
+    return localIndex >= 0;
   }
 
-  boolean containsAddress(NodeAddress address) {
-    return membersByName.values().stream().anyMatch(member -> member.address().equals(address));
+  Role findRole(Section section) {
+    int shard = map.findShard(section.placementHash());
+    if (section.isShared()
+        || isLocal(map.firstReplicas()[shard])
+        || isLocal(map.fillingReplicas()[shard])) {
+      return Role.FIRST;
+    }
+    return isLocal(map.secondReplicas()[shard]) ? Role.SECOND : Role.NONE;
   }
 
-  boolean isOwnedLocally(Section section) {
-    return listOwners(section).contains(localMember);
+  private boolean isLocal(int workerIndex) {
+    return workerIndex != PlacementMap.NONE && workerIndex == localIndex;
   }
 
-  /** Returns the live replicas, the first replica first. */
-  List<Member> listOwners(Section section) {
-    return map.listReplicas(map.findShard(section.placementHash())).stream()
-        .map(membersByName::get)
+  /** Returns the names of the replicas that are live or this worker, the first replica first. */
+  List<String> listLiveReplicas(long placementHash) {
+    return map.listReplicas(map.findShard(placementHash)).stream()
+        .filter(name -> name.equals(localName) || peerAddressesByName.containsKey(name))
+        .toList();
+  }
+
+  /** Returns the live replicas other than this worker, the first replica first. */
+  List<NodeAddress> listPeerReplicas(long placementHash) {
+    return map.listReplicas(map.findShard(placementHash)).stream()
+        .map(peerAddressesByName::get)
         .filter(Objects::nonNull)
         .toList();
   }
 
-  List<Member> listRemoteOwners(Section section) {
-    return listOwners(section).stream().filter(owner -> !isLocal(owner)).toList();
+  /** Like {@link #listPeerReplicas}, with the filling replica. */
+  List<NodeAddress> listPeerHolders(long placementHash) {
+    int filling = map.fillingReplicas()[map.findShard(placementHash)];
+    return Stream.concat(
+            listPeerReplicas(placementHash).stream(),
+            Stream.ofNullable(
+                filling == PlacementMap.NONE
+                    ? null
+                    : peerAddressesByName.get(map.workerNames().get(filling))))
+        .toList();
+  }
+
+  /** Requires the name of a live peer. */
+  NodeAddress getAddress(String name) {
+    return Objects.requireNonNull(peerAddressesByName.get(name));
   }
 }

@@ -4,6 +4,7 @@ import io.crossdock.storage.BlobStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -13,22 +14,27 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Evicts the files of whose deletion the worker was not told, because it was stopped or
- * disconnected. It looks up each cached file at the start, on request and daily, one at a time.
+ * disconnected, and those whose write never ended. It looks up each stored file at the start, on
+ * request and daily, one at a time.
  */
 final class DeletedFileEvictor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DeletedFileEvictor.class);
   private static final Duration INTERVAL = Duration.ofDays(1);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
-  private final DiskCache disk;
+  /** A file of which no page has arrived for this time is looked up. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
+
+  private final LocalSections disk;
   private final BlobStore blobStore;
   private final Set<String> loadedLocations;
   private final Set<String> uncheckedLocations = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> writeNanosByUnfinishedLocation = new ConcurrentHashMap<>();
   private final Semaphore requests = new Semaphore(0);
   private final Thread thread;
   private volatile boolean isClosed;
 
-  DeletedFileEvictor(DiskCache disk, BlobStore blobStore) {
+  DeletedFileEvictor(LocalSections disk, BlobStore blobStore) {
     this.disk = disk;
     this.blobStore = blobStore;
     loadedLocations = disk.listLocations();
@@ -37,42 +43,64 @@ final class DeletedFileEvictor implements AutoCloseable {
   }
 
   void checkLoadedFiles() {
-    requestCheck(loadedLocations);
+    loadedLocations.forEach(this::checkFile);
   }
 
   void checkAllFiles() {
-    requestCheck(disk.listLocations());
+    disk.listLocations().forEach(this::checkFile);
   }
 
-  private void requestCheck(Set<String> locations) {
-    uncheckedLocations.addAll(locations);
-    requests.release();
+  /** Ignores a derived object, which the blob store never has. */
+  void checkFile(String location) {
+    if (!location.startsWith(Blob.DERIVED_PREFIX) && uncheckedLocations.add(location)) {
+      requests.release();
+    }
+  }
+
+  /** Records pages of a blob that the blob store does not have yet. */
+  void startWrite(Blob blob) {
+    writeNanosByUnfinishedLocation.put(blob.location(), System.nanoTime());
+  }
+
+  void finishWrite(Blob blob) {
+    writeNanosByUnfinishedLocation.remove(blob.location());
   }
 
   private void runRounds() {
+    long fullCheckNanos = System.nanoTime();
     try {
       while (!isClosed) {
-        if (requests.tryAcquire(INTERVAL.toSeconds(), TimeUnit.SECONDS)) {
-          checkFiles();
-        } else {
+        if (requests.tryAcquire(RETRY_DELAY.toSeconds(), TimeUnit.SECONDS)) {
+          requests.drainPermits();
+        }
+        long nowNanos = System.nanoTime();
+        if (nowNanos - fullCheckNanos >= INTERVAL.toNanos()) {
+          fullCheckNanos = nowNanos;
           checkAllFiles();
         }
+        writeNanosByUnfinishedLocation.forEach((location, writeNanos) -> {
+          if (nowNanos - writeNanos >= WRITE_TIMEOUT.toNanos()
+              && writeNanosByUnfinishedLocation.remove(location, writeNanos)) {
+            checkFile(location);
+          }
+        });
+        checkFiles();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  /** Repeats the failed lookups while their files are cached. */
+  /** The next round repeats a failed lookup, while its file is stored. */
   private void checkFiles() throws InterruptedException {
-    while (!isClosed && !uncheckedLocations.isEmpty()) {
-      uncheckedLocations.retainAll(disk.listLocations());
-      for (String location : List.copyOf(uncheckedLocations)) {
-        uncheckedLocations.remove(location);
-        if (!isClosed && !tryEvictIfDeleted(location)) {
-          uncheckedLocations.add(location);
-          Thread.sleep(RETRY_DELAY);
-        }
+    for (String location : List.copyOf(uncheckedLocations)) {
+      uncheckedLocations.remove(location);
+      if (!isClosed
+          && disk.hasLocation(location)
+          && !writeNanosByUnfinishedLocation.containsKey(location)
+          && !tryEvictIfDeleted(location)) {
+        checkFile(location);
+        Thread.sleep(RETRY_DELAY);
       }
     }
   }

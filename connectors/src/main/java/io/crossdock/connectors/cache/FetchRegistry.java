@@ -15,19 +15,19 @@ import org.roaringbitmap.RoaringBitmap;
 final class FetchRegistry {
   private record Fetch(RoaringBitmap pages, IoClass ioClass, CompletableFuture<Void> completion) {}
 
-  private final DiskCache disk;
+  private final LocalSections disk;
   private final Map<Blob, List<Fetch>> fetchesByBlob = new HashMap<>();
 
-  FetchRegistry(DiskCache disk) {
+  FetchRegistry(LocalSections disk) {
     this.disk = disk;
   }
 
   /**
    * Passes to {@code fetcher} those {@code pages} that are neither cached nor being fetched. The
-   * future completes with all fetches of {@code pages}. A reader never waits for a fetch of a lower
+   * future gives them once all fetches of {@code pages} have ended. A reader never waits for a fetch of a lower
    * priority than {@code ioClass}.
    */
-  CompletableFuture<Void> fetchOnce(
+  CompletableFuture<RoaringBitmap> fetchOnce(
       Blob blob,
       RoaringBitmap pages,
       IoClass ioClass,
@@ -46,7 +46,8 @@ final class FetchRegistry {
             }
           });
     }
-    return CompletableFuture.allOf(completions.toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(completions.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> fetch == null ? new RoaringBitmap() : fetch.pages());
   }
 
   /** Adds the fetches to await to {@code completions}, and returns the new one among them. */

@@ -1,166 +1,211 @@
 package io.crossdock.connectors.cache;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import io.crossdock.connectors.cache.CacheMembers.Member;
+import static io.crossdock.connectors.cache.Pages.PAGE_BYTES;
+
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
-import io.crossdock.rpc.NodeAddress;
-import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
-import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Brings missing pages to the local disk, from their writer or owners, or else from the blob store.
- * While the first owner of a section responds, only that worker reads it from the blob store.
- * Thread-safe.
+ * Reads pages from the local disk, the other replicas or else the blob store, and stores them if
+ * this worker is a replica. While the first replica of a section responds, only that worker reads it
+ * from the blob store. Thread-safe; no method blocks.
  */
 final class PageFetcher {
-  /** Which sources a fetch may use. */
-  enum Mode {
-    /** The owners' caches only. */
-    CACHED_ONLY,
-    /** The owners, which fetch what they lack, and then the blob store. */
-    THROUGH_OWNERS,
-    /** The owners' caches, and then the blob store. A request is thus never forwarded twice. */
-    FOR_PEER
-  }
+  /** 256 KB. Reading such a gap costs less than another request to the blob store. */
+  private static final int MAX_GAP_PAGE_COUNT = 64;
 
-  /** Reading a gap of this size costs less than another request. The gap is cached too. */
-  private static final int MAX_GAP_BYTES = 128 << 10;
+  private static final int MAX_REQUEST_PAGE_COUNT = 2048;
 
-  private static final int MAX_REQUEST_BYTES = 8 << 20;
+  /** A file up to this size is fetched whole with its footer, in one request. */
+  private static final int SMALL_FILE_BYTES = 512 << 10;
 
-  private static final int MAX_WRITTEN_FILE_COUNT = 16_384;
+  private static final Counter READ_BYTES = Counter.forName("disk_cache_read_bytes");
   private static final Counter FETCHED_BYTES = Counter.forName("disk_cache_fetched_bytes");
 
-  private final DiskCache disk;
+  /** {@code isForPeer} keeps a request from being forwarded twice. */
+  private record Request(Section section, IoClass ioClass, String jobId, boolean isForPeer) {
+    Blob getBlob() {
+      return section.blob();
+    }
+  }
+
+  private final LocalSections disk;
+  private final PeerReader peerReader;
   private final BlobStore blobStore;
   private final IoScheduler ioScheduler;
-  private final Supplier<CacheMembers> members;
-  private final PeerReader peerReader;
   private final FetchRegistry registry;
 
-  /** Evicts in LRU order, because admission by frequency would reject the newest files. */
-  private final Cache<Blob, NodeAddress> writersByBlob =
-      CacheBuilder.newBuilder().maximumSize(MAX_WRITTEN_FILE_COUNT).build();
-
   PageFetcher(
-      DiskCache disk,
-      BlobStore blobStore,
-      IoScheduler ioScheduler,
-      Transport transport,
-      Supplier<CacheMembers> members) {
+      LocalSections disk, PeerReader peerReader, BlobStore blobStore, IoScheduler ioScheduler) {
     this.disk = disk;
+    this.peerReader = peerReader;
     this.blobStore = blobStore;
     this.ioScheduler = ioScheduler;
-    this.members = members;
-    peerReader = new PeerReader(disk, ioScheduler, transport);
     registry = new FetchRegistry(disk);
   }
 
-  /** The future fails only if the blob store does. Pages can be missing when it completes. */
-  CompletableFuture<Void> fetchPages(
-      Section section, RoaringBitmap pages, Mode mode, IoClass ioClass, String jobId) {
-    return registry.fetchOnce(
-        section.blob(),
-        pages,
-        ioClass,
-        missingPages ->
-            fetchFromOwners(section, missingPages, mode, ioClass, jobId)
-                .thenCompose(remainingPages ->
-                    mode == Mode.CACHED_ONLY
-                        ? CompletableFuture.allOf()
-                        : fetchFromStore(section.blob(), remainingPages, ioClass, jobId)));
+  /** Passes at least {@code pages} to {@code sink}. {@code neededBytes} is for the counters. */
+  CompletableFuture<Void> readPages(
+      Section section,
+      RoaringBitmap pages,
+      long neededBytes,
+      PageSink sink,
+      IoClass ioClass,
+      String jobId) {
+    Request request = new Request(section, ioClass, jobId, false);
+    return readLocalPages(request, pages, sink)
+        .thenCompose(missingPages -> {
+          READ_BYTES.add(Math.max(0, neededBytes - Pages.countBytes(missingPages)));
+          if (missingPages.isEmpty() || !shouldStore(section, missingPages)) {
+            return fetchPages(request, missingPages, sink, false);
+          }
+          // Pages that a concurrent reader has fetched are usually on the disk afterwards.
+          return fetchAndStore(request, missingPages, sink)
+              .thenCompose(fetchedPages ->
+                  readLocalPages(request, RoaringBitmap.andNot(missingPages, fetchedPages), sink))
+              .thenCompose(remainingPages -> fetchPages(request, remainingPages, sink, false));
+        })
+        .thenRun(() -> disk.recordRead(section.blob(), pages));
   }
 
-  /** Copies the missing {@code pages} that {@code peer} has, at the lowest priority. */
-  CompletableFuture<Void> copyFromPeer(NodeAddress peer, Section section, RoaringBitmap pages) {
-    return registry.fetchOnce(
-        section.blob(),
-        pages,
-        IoClass.REPLICATION,
-        missingPages ->
-            CompletableFuture.allOf(
-                peerReader.copyPages(
-                    peer,
-                    new ReadPages(
-                        section, missingPages.toArray(), false, IoClass.REPLICATION, ""))));
+  /** Brings the missing {@code pages} to the local disk, if this worker stores them. */
+  CompletableFuture<?> fetchForPeer(ReadPages request, RoaringBitmap pages) {
+    return shouldStore(request.section(), pages)
+        ? fetchAndStore(
+            new Request(request.section(), request.ioClass(), request.jobId(), true),
+            pages,
+            PageSink.DISCARD)
+        : CompletableFuture.allOf();
   }
 
-  void suspectPeer(NodeAddress peer) {
-    peerReader.suspectPeer(peer);
+  /** Only the reconciler copies a derived object, because it copies all of it. */
+  private boolean shouldStore(Section section, RoaringBitmap pages) {
+    return !section.blob().isDerived()
+        && disk.getMembers().findRole(section) != CacheMembers.Role.NONE
+        && disk.canStore(Pages.countBytes(pages));
   }
 
-  /** Records that the disk cache of {@code writer}, another worker, has all of {@code blob}. */
-  void recordWriter(Blob blob, NodeAddress writer) {
-    writersByBlob.put(blob, writer);
-  }
-
-  /** Copies {@code pages} from their writer, if it is a known member, and returns the others. */
-  CompletableFuture<RoaringBitmap> copyFromWriter(
-      Section section, RoaringBitmap pages, IoClass ioClass, String jobId) {
-    NodeAddress writer = writersByBlob.getIfPresent(section.blob());
-    return writer == null || !members.get().containsAddress(writer)
+  /** Gives the pages that the local disk has not supplied. */
+  private CompletableFuture<RoaringBitmap> readLocalPages(
+      Request request, RoaringBitmap pages, PageSink sink) {
+    return pages.equals(disk.findMissingPages(request.getBlob(), pages))
         ? CompletableFuture.completedFuture(pages)
-        : peerReader.copyPages(
-            writer, new ReadPages(section, pages.toArray(), false, ioClass, jobId));
+        : ioScheduler.submitLocal(
+            request.ioClass(),
+            request.jobId(),
+            () -> disk.readPages(request.getBlob(), pages, sink));
   }
 
-  /** Returns the pages that no worker supplied. Only an owner that precedes this worker fetches. */
-  private CompletableFuture<RoaringBitmap> fetchFromOwners(
-      Section section, RoaringBitmap pages, Mode mode, IoClass ioClass, String jobId) {
-    CacheMembers currentMembers = members.get();
-    CompletableFuture<RoaringBitmap> result = copyFromWriter(section, pages, ioClass, jobId);
+  /** Gives the pages that this call has fetched and passed to {@code sink}. */
+  private CompletableFuture<RoaringBitmap> fetchAndStore(
+      Request request, RoaringBitmap pages, PageSink sink) {
+    PageSink storingSink = sink.andThen(disk.createWriter(request.section(), 1));
+    return registry.fetchOnce(
+        request.getBlob(),
+        pages,
+        request.ioClass(),
+        missingPages -> fetchPages(request, missingPages, storingSink, true));
+  }
+
+  /** Only a replica that precedes this worker fetches from the blob store for it. */
+  private CompletableFuture<Void> fetchPages(
+      Request request, RoaringBitmap pages, PageSink sink, boolean isStored) {
+    if (pages.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    CacheMembers members = disk.getMembers();
+    CompletableFuture<RoaringBitmap> result = CompletableFuture.completedFuture(pages);
     boolean precedesLocalWorker = true;
-    for (Member owner : currentMembers.listOwners(section)) {
-      if (currentMembers.isLocal(owner)) {
+    for (String replica : members.listLiveReplicas(request.section().placementHash())) {
+      if (replica.equals(members.localName)) {
         precedesLocalWorker = false;
       } else {
-        boolean mayFetch = precedesLocalWorker && mode == Mode.THROUGH_OWNERS;
+        boolean mayFetch = precedesLocalWorker && !request.isForPeer();
         result =
             result.thenCompose(remainingPages ->
-                peerReader.copyPages(
-                    owner.address(),
-                    new ReadPages(section, remainingPages.toArray(), mayFetch, ioClass, jobId)));
+                peerReader.readPages(
+                    members.getAddress(replica),
+                    new ReadPages(
+                        request.section(),
+                        Pages.listRuns(remainingPages),
+                        mayFetch,
+                        request.ioClass(),
+                        request.jobId()),
+                    sink));
       }
     }
-    return result;
+    return result.thenCompose(remainingPages ->
+        remainingPages.isEmpty()
+            ? CompletableFuture.allOf()
+            : fetchFromStore(
+                request,
+                isStored ? addPrefetchedPages(request.getBlob(), remainingPages) : remainingPages,
+                sink));
+  }
+
+  /** Adds all of a small file, and the probable rest of a footer. */
+  private RoaringBitmap addPrefetchedPages(Blob blob, RoaringBitmap pages) {
+    ByteRange tail = blob.getTailRange();
+    boolean isSmall = blob.sizeBytes() <= SMALL_FILE_BYTES;
+    return isSmall || (pages.last() + 1L) * PAGE_BYTES >= blob.sizeBytes()
+        ? RoaringBitmap.or(
+            pages,
+            disk.findMissingPages(
+                blob, Pages.coverRange(isSmall ? 0 : tail.offset(), blob.sizeBytes())))
+        : pages;
   }
 
   private CompletableFuture<Void> fetchFromStore(
-      Blob blob, RoaringBitmap pages, IoClass ioClass, String jobId) {
+      Request request, RoaringBitmap pages, PageSink sink) {
+    Blob blob = request.getBlob();
+    if (blob.isDerived()) {
+      return CompletableFuture.failedFuture(
+          new NoSuchFileException(blob.location(), null, "no replica has supplied it"));
+    }
     return CompletableFuture.allOf(
-        Pages.listRanges(blob, pages, MAX_GAP_BYTES, MAX_REQUEST_BYTES).stream()
-            .map(range ->
+        Pages.listRuns(pages, MAX_GAP_PAGE_COUNT, MAX_REQUEST_PAGE_COUNT).stream()
+            .map(run ->
                 ioScheduler.runForLocation(
-                    blob.location(), ioClass, jobId, () -> downloadRange(blob, range)))
+                    blob.location(),
+                    request.ioClass(),
+                    request.jobId(),
+                    () -> downloadPages(blob, run, sink)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private void downloadRange(Blob blob, ByteRange range) throws IOException {
+  private void downloadPages(Blob blob, Pages.Run run, PageSink sink) throws IOException {
+    int length =
+        (int) Math.min((long) run.getPageCount() * PAGE_BYTES, blob.sizeBytes() - run.getOffset());
     try (BlobReader reader = blobStore.openReader(blob.location(), blob.contentVersion())) {
       reader.readStream(
-          range.offset(),
-          range.length(),
+          blob.baseOffset() + run.getOffset(),
+          length,
           input -> {
-            PageWriter writer = new PageWriter(disk, blob, range.offset());
-            long byteCount = input.transferTo(writer);
-            if (byteCount != range.length()) {
-              throw new EOFException(
-                  "the stream ended after %d of %d bytes".formatted(byteCount, range.length()));
+            byte[] bytes =
+                new byte[Math.min(run.getPageCount(), Pages.TRANSFER_PAGE_COUNT) * PAGE_BYTES];
+            for (int done = 0; done < length; done += bytes.length) {
+              int count = Math.min(bytes.length, length - done);
+              BlobReader.readExactly(input, bytes, 0, count);
+              Arrays.fill(bytes, count, bytes.length, (byte) 0);
+              int firstPage = run.firstPage() + done / PAGE_BYTES;
+              sink.acceptPages(
+                  new Pages.Run(firstPage, firstPage + Math.ceilDiv(count, PAGE_BYTES)),
+                  ByteBuffer.wrap(bytes),
+                  PAGE_BYTES);
             }
-            writer.storeBuffer();
           });
     }
-    FETCHED_BYTES.add(range.length());
+    FETCHED_BYTES.add(length);
   }
 }

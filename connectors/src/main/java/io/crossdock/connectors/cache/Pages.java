@@ -1,64 +1,71 @@
 package io.crossdock.connectors.cache;
 
-import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.storage.DirectFiles;
 import java.util.ArrayList;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The aligned pages in which objects are cached. A set of pages is a bitmap of their indexes. */
+/**
+ * The pages in which blobs are stored and transferred. A blob's last page is padded with zeros. A
+ * set of pages is a bitmap of their indexes.
+ */
 final class Pages {
-  /** Small, so that reading a column chunk fetches few bytes of its neighbors. */
-  static final int PAGE_BYTES = 16 << 10;
+  /** With its checksum, a page is one block of direct I/O. */
+  static final int PAGE_BYTES = DirectFiles.ALIGNMENT_BYTES - Integer.BYTES;
+
+  /** 512 KB. A request of a query waits behind at most one such transfer on a connection. */
+  static final int TRANSFER_PAGE_COUNT = 128;
+
+  /** The pages from {@code firstPage} to before {@code endPage}. */
+  record Run(int firstPage, int endPage) {
+    int getPageCount() {
+      return endPage - firstPage;
+    }
+
+    long getOffset() {
+      return (long) firstPage * PAGE_BYTES;
+    }
+  }
 
   private Pages() {}
 
-  /** Returns the pages of {@code blob} that overlap {@code [startOffset, endOffset)}. */
-  static RoaringBitmap coverRange(Blob blob, long startOffset, long endOffset) {
-    long start = Math.max(0, startOffset);
-    long end = Math.min(endOffset, blob.sizeBytes());
-    return start < end
-        ? RoaringBitmap.bitmapOfRange(start / PAGE_BYTES, Math.ceilDiv(end, PAGE_BYTES))
+  /** Returns the pages that overlap {@code [startOffset, endOffset)}. */
+  static RoaringBitmap coverRange(long startOffset, long endOffset) {
+    return startOffset < endOffset
+        ? RoaringBitmap.bitmapOfRange(startOffset / PAGE_BYTES, Math.ceilDiv(endOffset, PAGE_BYTES))
         : new RoaringBitmap();
   }
 
-  static RoaringBitmap coverRanges(Blob blob, List<ByteRange> ranges) {
+  static RoaringBitmap coverRuns(List<Run> runs) {
     RoaringBitmap pages = new RoaringBitmap();
-    ranges.forEach(range -> pages.or(coverRange(blob, range.offset(), range.getEnd())));
+    runs.forEach(run -> pages.add((long) run.firstPage(), run.endPage()));
+    pages.runOptimize();
     return pages;
-  }
-
-  /** Returns the pages that a scan of {@code section} can read, which include the footer. */
-  static RoaringBitmap coverSection(Section section) {
-    RoaringBitmap pages = coverRanges(section.blob(), List.of(section.blob().getTailRange()));
-    pages.or(coverRange(section.blob(), section.startOffset(), section.endOffset()));
-    return pages;
-  }
-
-  /** Returns whether {@code pages} has more of {@code section} than it shares with others. */
-  static boolean containsData(Section section, RoaringBitmap pages) {
-    long endOffset = Math.min(section.endOffset(), section.blob().getTailRange().offset());
-    return RoaringBitmap.intersects(
-        pages,
-        coverRange(section.blob(), section.startOffset() + PAGE_BYTES, endOffset - PAGE_BYTES));
   }
 
   static long countBytes(RoaringBitmap pages) {
     return pages.getLongCardinality() * PAGE_BYTES;
   }
 
-  /** Returns ascending ranges of at most {@code maxBytes} that together contain {@code pages}. */
-  static List<ByteRange> listRanges(Blob blob, RoaringBitmap pages, int maxGapBytes, int maxBytes) {
-    List<ByteRange> ranges = new ArrayList<>();
-    for (int page : pages) {
-      long start = (long) page * PAGE_BYTES;
-      long end = Math.min(start + PAGE_BYTES, blob.sizeBytes());
-      if (!ranges.isEmpty()
-          && start - ranges.getLast().getEnd() <= maxGapBytes
-          && end - ranges.getLast().offset() <= maxBytes) {
-        start = ranges.removeLast().offset();
+  /** Returns the longest runs of {@code pages}, in ascending order. */
+  static List<Run> listRuns(RoaringBitmap pages) {
+    return listRuns(pages, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns ascending runs of at most {@code maxPageCount} that together contain {@code pages}. */
+  static List<Run> listRuns(RoaringBitmap pages, int maxGapPageCount, int maxPageCount) {
+    List<Run> runs = new ArrayList<>();
+    for (long page = pages.nextValue(0); page >= 0; ) {
+      int first = (int) page;
+      int end = (int) Math.min(pages.nextAbsentValue(first), page + maxPageCount);
+      if (!runs.isEmpty()
+          && first - runs.getLast().endPage() <= maxGapPageCount
+          && end - runs.getLast().firstPage() <= maxPageCount) {
+        first = runs.removeLast().firstPage();
       }
-      ranges.add(new ByteRange(start, (int) (end - start), 0));
+      runs.add(new Run(first, end));
+      page = pages.nextValue(end);
     }
-    return ranges;
+    return runs;
   }
 }

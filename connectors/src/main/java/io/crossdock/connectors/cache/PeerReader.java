@@ -1,11 +1,12 @@
 package io.crossdock.connectors.cache;
 
+import java.nio.ByteBuffer;
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.connectors.cache.CacheMessage.PagesReply;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.exchange.Lanes;
-import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
@@ -18,23 +19,23 @@ import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies pages from the caches of other workers to the local one. Thread-safe. */
+/** Reads pages from the stores of other workers. Thread-safe. */
 final class PeerReader {
   private static final Logger LOG = LoggerFactory.getLogger(PeerReader.class);
 
-  /** An owner that waits for the blob store replies well within this time that it is pending. */
+  /** A replica that waits for the blob store replies well within this time that it is pending. */
   static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(10);
 
-  /** An owner that is pending for this long may be cut off from the blob store. */
+  /** A replica that is pending for this long may be cut off from the blob store. */
   private static final Duration PENDING_TIMEOUT = Duration.ofSeconds(15);
 
   /** Longer than the masters need to remove a frozen worker from their lists. */
   private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
 
   /** A footer or a small file, which should not wait behind the shuffles of large queries. */
-  private static final int MAX_SHORT_REQUEST_PAGE_COUNT = 8;
+  private static final int MAX_SHORT_REQUEST_PAGE_COUNT = 32;
 
   private static final Counter READ_BYTES = Counter.forName("peer_cache_read_bytes");
   private static final Counter COPIED_BYTES = Counter.forName("peer_cache_copied_bytes");
@@ -43,30 +44,28 @@ final class PeerReader {
   /** A timeout of bulk traffic says nothing about the lane of queries. */
   private record PeerLane(NodeAddress peer, Lane lane) {}
 
-  private final DiskCache disk;
   private final IoScheduler ioScheduler;
   private final Transport transport;
   private final Cache<PeerLane, Boolean> suspectedLanes =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(SUSPICION_PERIOD).build();
 
-  PeerReader(DiskCache disk, IoScheduler ioScheduler, Transport transport) {
-    this.disk = disk;
+  PeerReader(IoScheduler ioScheduler, Transport transport) {
     this.ioScheduler = ioScheduler;
     this.transport = transport;
   }
 
   /**
-   * Copies the requested pages that {@code peer} supplies, and returns the others. A failure of the
+   * Passes the requested pages that {@code peer} supplies to {@code sink}, and gives the others. A failure of the
    * peer does not fail the future.
    */
-  CompletableFuture<RoaringBitmap> copyPages(NodeAddress peer, ReadPages request) {
-    return copyPages(peer, request, System.nanoTime() + PENDING_TIMEOUT.toNanos());
+  CompletableFuture<RoaringBitmap> readPages(NodeAddress peer, ReadPages request, PageSink sink) {
+    return readPages(peer, request, sink, System.nanoTime() + PENDING_TIMEOUT.toNanos());
   }
 
-  private CompletableFuture<RoaringBitmap> copyPages(
-      NodeAddress peer, ReadPages request, long pendingDeadlineNanos) {
+  private CompletableFuture<RoaringBitmap> readPages(
+      NodeAddress peer, ReadPages request, PageSink sink, long pendingDeadlineNanos) {
     Section section = request.section();
-    RoaringBitmap pages = RoaringBitmap.bitmapOf(request.pages());
+    RoaringBitmap pages = Pages.coverRuns(request.pages());
     IoClass ioClass = request.ioClass();
     boolean isBulk = ioClass.compareTo(IoClass.BATCH) >= 0;
     PeerLane peerLane = new PeerLane(peer, selectLane(request));
@@ -79,16 +78,17 @@ final class PeerReader {
         .thenCompose(response -> {
           if (response.payload().length == 0) {
             return response.message().isPending() && pendingDeadlineNanos - System.nanoTime() > 0
-                ? copyPages(peer, request, pendingDeadlineNanos)
+                ? readPages(peer, request, sink, pendingDeadlineNanos)
                 : CompletableFuture.completedFuture(pages);
           }
-          RoaringBitmap received = RoaringBitmap.bitmapOf(response.message().pages());
+          List<Pages.Run> runs = response.message().pages();
+          RoaringBitmap received = Pages.coverRuns(runs);
           (ioClass == IoClass.REPLICATION ? COPIED_BYTES : READ_BYTES)
               .add(response.payload().length);
           return ioScheduler
-              .run(ioClass, () -> storePages(section.blob(), received, response.payload()))
+              .run(ioClass, () -> deliverPages(runs, response.payload(), sink))
               .thenCompose(
-                  _ -> copyPages(peer, request.withPages(RoaringBitmap.andNot(pages, received))));
+                  _ -> readPages(peer, request.withPages(RoaringBitmap.andNot(pages, received)), sink));
         })
         .exceptionally(failure -> {
           LOG.debug("Cannot read {} from the cache of {}", section, peer, failure);
@@ -105,16 +105,17 @@ final class PeerReader {
 
   private static Lane selectLane(ReadPages request) {
     return request.ioClass() == IoClass.QUERY
-            && request.pages().length <= MAX_SHORT_REQUEST_PAGE_COUNT
+            && request.pages().stream().mapToInt(Pages.Run::getPageCount).sum() <= MAX_SHORT_REQUEST_PAGE_COUNT
         ? Lane.SHORT_QUERY
         : Lanes.getLane(request.ioClass());
   }
 
-  private void storePages(Blob blob, RoaringBitmap pages, byte[] payload) {
+  private static void deliverPages(List<Pages.Run> runs, byte[] payload, PageSink sink) {
     int offset = 0;
-    for (ByteRange range : Pages.listRanges(blob, pages, 0, payload.length)) {
-      disk.writePages(blob, range.offset(), payload, offset, range.length());
-      offset += range.length();
+    for (Pages.Run run : runs) {
+      int length = run.getPageCount() * Pages.PAGE_BYTES;
+      sink.acceptPages(run, ByteBuffer.wrap(payload).slice(offset, length), Pages.PAGE_BYTES);
+      offset += length;
     }
   }
 }

@@ -11,61 +11,21 @@ final class ScanHistory {
 
   private static final Duration TABLE_ACTIVITY_PERIOD = Duration.ofHours(24);
 
-  /** An offer is repeated after this time, which keeps the other owner's copy from eviction. */
-  private static final Duration OFFER_INTERVAL = Duration.ofMinutes(5);
-
   private static final int MAX_TABLE_COUNT = 10_000;
   private static final String DATA_DIRECTORY = "/data/";
-
-  /** The use of one section. */
-  static final class SectionUse {
-    private int scanCount;
-    private int offerHash;
-    private long offerNanos;
-
-    synchronized boolean isReused() {
-      return scanCount > 1;
-    }
-
-    private synchronized void countScan() {
-      scanCount = Math.min(2, scanCount + 1);
-    }
-
-    /** Returns false if an offer with {@code hash} was recorded recently. */
-    synchronized boolean recordOffer(int hash) {
-      if (hash == offerHash && System.nanoTime() - offerNanos < OFFER_INTERVAL.toNanos()) {
-        return false;
-      }
-      offerHash = hash;
-      offerNanos = System.nanoTime();
-      return true;
-    }
-  }
-
-  /** By the hash of the section. A collision only changes when a section is cached or offered. */
-  private final Cache<Integer, SectionUse> sections;
 
   private final Cache<String, Boolean> queriedTables = createTableSet();
   private final Cache<String, Boolean> streamTables = createTableSet();
   private volatile long queryActivityEndNanos = System.nanoTime();
 
-  ScanHistory(long maxSectionCount) {
-    sections = Caffeine.newBuilder().executor(Runnable::run).maximumSize(maxSectionCount).build();
+  void recordActivity() {
+    queryActivityEndNanos = System.nanoTime() + QUERY_ACTIVITY_PERIOD.toNanos();
   }
 
-  SectionUse recordScan(Section section, boolean isQuery) {
-    if (isQuery) {
-      queryActivityEndNanos = System.nanoTime() + QUERY_ACTIVITY_PERIOD.toNanos();
-      queriedTables.put(getTableDirectory(section.blob().location()), true);
-    }
-    SectionUse use = sections.get(section.hashCode(), _ -> new SectionUse());
-    use.countScan();
-    return use;
-  }
-
-  boolean isReused(Section section) {
-    SectionUse use = sections.getIfPresent(section.hashCode());
-    return use != null && use.isReused();
+  /** Records that a query scans the data file at {@code location}. */
+  void recordQuery(String location) {
+    recordActivity();
+    queriedTables.put(getTableDirectory(location), true);
   }
 
   boolean hasActiveQueries() {

@@ -1,2 +1,2 @@
-/** The operators that scan and write Parquet files, and the worker's cache of their contents. */
+/** A worker's shard store: its replicas of S3 files and derived objects, on its local disk. */
 package io.crossdock.connectors.cache;

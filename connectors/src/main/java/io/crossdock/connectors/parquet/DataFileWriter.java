@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.parquet.write.ParquetEncoder;
 import io.crossdock.plan.table.WriteTarget;
@@ -60,7 +61,7 @@ public final class DataFileWriter implements AutoCloseable {
     this.partitionValues = partitionValues;
     this.blobStore = blobStore;
     this.cachedCopy =
-        diskCache.startWriteThrough(path, Math.max(1, target.rowGroupsPerSplit()), ioClass);
+        diskCache.startWriteThrough(new Blob(path, Blob.UNKNOWN_SIZE, 0), Math.max(1, target.rowGroupsPerSplit()), ioClass);
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
     this.jobId = jobId;
@@ -139,7 +140,7 @@ public final class DataFileWriter implements AutoCloseable {
     encoder = null;
     BlobCache.FileCopy copy = cachedCopy;
     if (copy != null) {
-      lastWrite.thenRun(() -> ioScheduler.run(ioClass, () -> copy.finishFile(file.splitOffsets())));
+      lastWrite.thenRun(copy::finishFile);
     }
     return lastWrite.thenApply(_ -> file);
   }
@@ -147,21 +148,22 @@ public final class DataFileWriter implements AutoCloseable {
   private void queueWrite(List<ByteSink> parts, boolean isLast) {
     long byteCount = parts.stream().mapToLong(part -> part.getBytes().length).sum();
     queuedBytes.addAndGet(byteCount);
+    List<Long> rowGroupOffsets = cachedCopy == null ? List.of() : getEncoder().getSplitOffsets();
     previousWrite = lastWrite;
     lastWrite =
         lastWrite
-            .thenCompose(_ -> startWrite(parts, isLast))
+            .thenCompose(_ -> startWrite(parts, rowGroupOffsets, isLast))
             .thenRun(() -> queuedBytes.addAndGet(-byteCount));
   }
 
-  private CompletableFuture<Void> startWrite(List<ByteSink> parts, boolean isLast) {
+  private CompletableFuture<Void> startWrite(List<ByteSink> parts, List<Long> rowGroupOffsets, boolean isLast) {
     CompletableFuture<Void> write =
-        ioScheduler.runForLocation(path, ioClass, jobId, () -> writeParts(parts, isLast));
+        ioScheduler.runForLocation(path, ioClass, jobId, () -> writeParts(parts, rowGroupOffsets, isLast));
     runningWrite = write;
     return write;
   }
 
-  private synchronized void writeParts(List<ByteSink> parts, boolean isLast) {
+  private synchronized void writeParts(List<ByteSink> parts, List<Long> rowGroupOffsets, boolean isLast) {
     try {
       if (isClosed) {
         throw new IOException("the writer was closed");
@@ -172,7 +174,7 @@ public final class DataFileWriter implements AutoCloseable {
       for (ByteSink part : parts) {
         blobWriter.write(part.getBytes(), 0, part.getSize());
         if (cachedCopy != null) {
-          cachedCopy.appendBytes(part.getBytes(), 0, part.getSize());
+          cachedCopy.appendBytes(part.getBytes(), 0, part.getSize(), rowGroupOffsets);
         }
       }
       if (isLast) {

@@ -78,16 +78,16 @@ public final class DeletionVectors {
   private static void cacheVector(
       BlobCache diskCache, DeletionVectorLocation location, byte[] fileBytes) {
     BlobCache.FileCopy copy =
-        diskCache.startWriteThrough(toCacheEntry(location).location(), 1, IoClass.CHECKPOINT);
+        diskCache.startWriteThrough(toCacheEntry(location), 1, IoClass.CHECKPOINT);
     if (copy != null) {
-      copy.appendBytes(fileBytes, (int) location.offset(), location.length());
-      copy.finishFile(List.of(0L));
+      copy.appendBytes(fileBytes, (int) location.offset(), location.length(), List.of());
+      copy.finishFile();
     }
   }
 
   /** A vector is cached as an object of its own, because a scan does not know its file's size. */
   static Blob toCacheEntry(DeletionVectorLocation location) {
-    return new Blob(location.path() + "#" + location.offset(), location.length(), 0);
+    return new Blob(location.path(), location.length(), 0, location.offset());
   }
 
   private static byte[] encodeBlob(RoaringBitmap positions) {

@@ -1,8 +1,8 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.BlobCache;
-import io.crossdock.connectors.cache.CachedReader;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.BloomFilterLayout;
 import io.crossdock.parquet.format.LittleEndian;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -40,12 +39,11 @@ final class FileLoader {
   /** Reading a gap of this size costs less than another request. */
   private static final int MAX_LOCAL_GAP_BYTES = 16 << 10;
 
-  private static final int MAX_REMOTE_GAP_BYTES = 512 << 10;
-
   /** Local reads stay small, so that G1 does not allocate their buffers as humongous objects. */
   private static final int MAX_LOCAL_REQUEST_BYTES = 256 << 10;
 
-  private static final int MAX_REMOTE_REQUEST_BYTES = 8 << 20;
+  /** Covers most footers. A longer one takes a second read. */
+  private static final int FOOTER_READ_BYTES = 64 << 10;
 
   /** A parsed footer is about this many times as large as its encoding. */
   private static final int FOOTER_EXPANSION = 10;
@@ -66,6 +64,7 @@ final class FileLoader {
   private final String jobId;
   private final FileCache cache;
   private final InlinePageReader inlineReader;
+  private final PageArrays pageArrays = new PageArrays();
   private final LongAdder readBytes = new LongAdder();
   private volatile boolean isCancelled;
 
@@ -78,7 +77,7 @@ final class FileLoader {
       String jobId,
       FileCache cache,
       ReadBuffers buffers) {
-    this.inlineReader = new InlinePageReader(diskCache, buffers);
+    this.inlineReader = new InlinePageReader(buffers);
     this.blobStore = blobStore;
     this.diskCache = diskCache;
     this.copyOpener = copyOpener;
@@ -98,13 +97,14 @@ final class FileLoader {
   }
 
   CompletableFuture<ParquetFooter> loadFooter(Blob file) {
+    int length = (int) Math.min(file.sizeBytes(), FOOTER_READ_BYTES);
     return loadCached(
         new FooterKey(file),
         ParquetFooter.class,
         () ->
             readRange(
                 Section.ofMetadata(file),
-                file.getTailRange(),
+                new ByteRange(file.sizeBytes() - length, length, 0),
                 reader -> ParquetFooter.readFooter(reader, file.location(), file.sizeBytes())),
         footer -> (long) footer.encodedSizeBytes() * FOOTER_EXPANSION);
   }
@@ -122,14 +122,14 @@ final class FileLoader {
 
   private CompletableFuture<RoaringBitmap> readRemoteVector(DeletionVectorLocation location) {
     Blob entry = DeletionVectors.toCacheEntry(location);
-    Callable<RoaringBitmap> read =
-        () -> {
+    return readRange(
+        Section.ofMetadata(entry),
+        new ByteRange(0, location.length(), 0),
+        reader -> {
           byte[] bytes = new byte[location.length()];
-          return diskCache.tryRead(entry, 0, bytes, 0, bytes.length)
-              ? DeletionVectors.decodeVector(bytes, location)
-              : DeletionVectors.readVector(blobStore, location);
-        };
-    return diskCache.copyFromOwners(entry, ioClass).thenCompose(_ -> submitRead(true, read));
+          reader.readFully(0, bytes, 0, bytes.length);
+          return DeletionVectors.decodeVector(bytes, location);
+        });
   }
 
   /** Gives false if the Bloom filter of {@code chunk} has none of {@code hashes}. */
@@ -235,17 +235,26 @@ final class FileLoader {
   /** Runs {@code action}, which is expected to read {@code range}. */
   private <T> CompletableFuture<T> readRange(
       Section section, ByteRange range, ReadAction<T> action) {
-    return loadToDisk(section, List.of(range))
-        .thenCompose(isLocal -> submitRead(section.blob(), isLocal, action));
+    Blob file = section.blob();
+    if (!file.isRemote()) {
+      return submitLocalRead(file, action);
+    }
+    RangeRead read = new RangeRead(range.offset(), range.length(), new byte[range.length()]);
+    LoadedRange reader = new LoadedRange(file.sizeBytes(), read);
+    return readRemoteRanges(section, List.of(read))
+        .thenApply(_ -> runRead(file, () -> reader, action))
+        .exceptionallyCompose(failure -> {
+          ByteRange requiredRange = reader.findRequiredRange();
+          return requiredRange == null
+              ? CompletableFuture.failedFuture(failure)
+              : readRange(section, requiredRange, action);
+        });
   }
 
-  /** Gives whether {@code ranges} can be read from a local disk. */
-  private CompletableFuture<Boolean> loadToDisk(Section section, List<ByteRange> ranges) {
-    if (!section.blob().isRemote()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return diskCache
-        .loadRanges(section, ranges, ioClass, jobId)
+  private CompletableFuture<Void> readRemoteRanges(Section section, List<RangeRead> reads) {
+    return (isCancelled
+            ? CompletableFuture.<Void>failedFuture(new IOException("the scan was closed"))
+            : diskCache.readRanges(section, reads, ioClass, jobId))
         .exceptionallyCompose(failure ->
             CompletableFuture.failedFuture(
                 Failures.unwrap(failure) instanceof Exception cause
@@ -270,47 +279,48 @@ final class FileLoader {
     return runs != null;
   }
 
-  /** Reads ranges of pages. Local reads are one operation; remote requests run concurrently. */
   CompletableFuture<Void> readPages(RowGroupPlan plan) {
     plan.isDeferred = false;
-    Section section = plan.section;
-    List<ByteRange> sorted = plan.getSortedRanges();
-    Map<ByteRange, PageRun> runs = new ConcurrentHashMap<>();
-    return loadToDisk(section, sorted)
-        .thenCompose(isLocal -> {
-          List<CompletableFuture<?>> reads = new ArrayList<>();
-          for (List<ByteRange> operation :
-              isLocal
-                  ? List.of(sorted)
-                  : coalesceRanges(sorted, MAX_REMOTE_GAP_BYTES, MAX_REMOTE_REQUEST_BYTES)) {
-            reads.add(
-                submitRead(
-                    section.blob(),
-                    isLocal,
-                    reader -> {
-                      if (isLocal) {
-                        readRanges(reader, operation, runs);
-                      } else {
-                        streamRanges(reader, operation, runs);
-                      }
-                      return runs;
-                    }));
-          }
-          return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
-        })
-        .thenRun(() -> plan.setPageRuns(runs));
+    Blob file = plan.section.blob();
+    Map<ByteRange, PageRun> runs = new HashMap<>();
+    CompletableFuture<?> reads =
+        file.isRemote()
+            ? readRemotePages(plan, runs)
+            : submitLocalRead(
+                file,
+                reader -> {
+                  readRanges(reader, plan.getSortedRanges(), runs);
+                  return runs;
+                });
+    return reads.thenRun(() -> plan.setPageRuns(runs));
+  }
+
+  private CompletableFuture<Void> readRemotePages(RowGroupPlan plan, Map<ByteRange, PageRun> runs) {
+    List<RangeRead> reads = new ArrayList<>();
+    for (ByteRange range : plan.getSortedRanges()) {
+      byte[] bytes = pageArrays.takeArray(range.length());
+      plan.pageArrays.add(bytes);
+      reads.add(new RangeRead(range.offset(), range.length(), bytes));
+      runs.put(range, new PageRun(bytes, 0, range.length(), range.firstRow()));
+      readBytes.add(range.length());
+    }
+    return readRemoteRanges(plan.section, reads);
+  }
+
+  /** Lets later reads overwrite the pages of {@code plan}, which has been scanned. */
+  void releasePages(RowGroupPlan plan) {
+    pageArrays.returnArrays(plan.pageArrays);
   }
 
   /** Divides sorted ranges into requests. The ranges of one request do not overlap. */
-  private static List<List<ByteRange>> coalesceRanges(
-      List<ByteRange> ranges, int maxGapBytes, int maxRequestBytes) {
+  private static List<List<ByteRange>> coalesceRanges(List<ByteRange> ranges) {
     List<List<ByteRange>> requests = new ArrayList<>();
     for (ByteRange range : ranges) {
       long gapBytes =
           requests.isEmpty() ? -1 : range.offset() - requests.getLast().getLast().getEnd();
       if (gapBytes < 0
-          || gapBytes > maxGapBytes
-          || range.getEnd() - requests.getLast().getFirst().offset() > maxRequestBytes) {
+          || gapBytes > MAX_LOCAL_GAP_BYTES
+          || range.getEnd() - requests.getLast().getFirst().offset() > MAX_LOCAL_REQUEST_BYTES) {
         requests.add(new ArrayList<>());
       }
       requests.getLast().add(range);
@@ -321,7 +331,7 @@ final class FileLoader {
   private void readRanges(BlobReader reader, List<ByteRange> ranges, Map<ByteRange, PageRun> runs)
       throws IOException {
     for (List<ByteRange> request :
-        coalesceRanges(ranges, MAX_LOCAL_GAP_BYTES, MAX_LOCAL_REQUEST_BYTES)) {
+        coalesceRanges(ranges)) {
       long start = request.getFirst().offset();
       byte[] bytes = readBytes(reader, start, (int) (request.getLast().getEnd() - start));
       request.forEach(range ->
@@ -330,27 +340,6 @@ final class FileLoader {
               new PageRun(
                   bytes, (int) (range.offset() - start), range.length(), range.firstRow())));
     }
-  }
-
-  /** Reads one request into an array per range, so that the gaps take no memory. */
-  private void streamRanges(
-      BlobReader reader, List<ByteRange> request, Map<ByteRange, PageRun> runs) throws IOException {
-    long start = request.getFirst().offset();
-    int length = (int) (request.getLast().getEnd() - start);
-    reader.readStream(
-        start,
-        length,
-        input -> {
-          long position = start;
-          for (ByteRange range : request) {
-            byte[] bytes = new byte[range.length() + LittleEndian.PADDING_BYTES];
-            input.skipNBytes(range.offset() - position);
-            BlobReader.readExactly(input, bytes, 0, range.length());
-            runs.put(range, new PageRun(bytes, 0, range.length(), range.firstRow()));
-            position = range.getEnd();
-          }
-        });
-    readBytes.add(length);
   }
 
   private byte[] readBytes(BlobReader reader, long offset, int length) throws IOException {
@@ -364,30 +353,19 @@ final class FileLoader {
     T read(BlobReader reader) throws IOException;
   }
 
-  private <T> CompletableFuture<T> submitRead(Blob file, boolean isLocal, ReadAction<T> action) {
-    if (!isLocal || !file.isRemote()) {
-      return submitUncachedRead(file, action);
-    }
-    CachedReader reader = new CachedReader(diskCache, file);
-    return submitRead(false, () -> runRead(file, () -> reader, action))
-        .exceptionallyCompose(failure ->
-            reader.hasMissed()
-                ? submitUncachedRead(file, action)
-                : CompletableFuture.failedFuture(failure));
-  }
-
   /** Fails unless the worker that holds {@code copy} can read it now. */
   CompletableFuture<?> probeCopy(Blob copy) {
-    return submitUncachedRead(copy, reader -> readBytes(reader, 0, 0));
+    return submitLocalRead(copy, reader -> readBytes(reader, 0, 0));
   }
 
-  private <T> CompletableFuture<T> submitUncachedRead(Blob file, ReadAction<T> action) {
+  /** Reads a file that the shard store never has: a local one, or a sorted copy on any worker. */
+  private <T> CompletableFuture<T> submitLocalRead(Blob file, ReadAction<T> action) {
     if (file.isSortedCopy()) {
       return submitRead(
           true, () -> runRead(file, () -> copyOpener.openCopy(file, ioClass), action));
     }
     return submitRead(
-        file.isRemote(),
+        false,
         () ->
             runRead(
                 file, () -> blobStore.openReader(file.location(), file.contentVersion()), action));
@@ -419,7 +397,7 @@ final class FileLoader {
   }
 
   long getRetainedBytes() {
-    return inlineReader.getRetainedBytes();
+    return inlineReader.getRetainedBytes() + pageArrays.getRetainedBytes();
   }
 
   /** Makes the reads that have not started fail, and invalidates the pages of deferred plans. */

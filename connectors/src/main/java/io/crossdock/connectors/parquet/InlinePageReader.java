@@ -1,7 +1,6 @@
 package io.crossdock.connectors.parquet;
 
 import io.crossdock.connectors.cache.Blob;
-import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.parquet.read.PageRun;
@@ -15,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the row groups of one scan from the kernel's page cache, on the task's thread and just
+ * Reads the row groups of local files from the kernel's page cache, on the task's thread and just
  * before they are decoded. They share one array, which stays in the CPU cache. After a miss, the
  * scan reads ahead on I/O threads for a while.
  */
@@ -25,26 +24,19 @@ final class InlinePageReader implements AutoCloseable {
   /** A scan that reads less per row group takes no shared array. */
   private static final int MIN_BUFFERED_BYTES = 32 << 10;
 
-  private interface RangeReader {
-    boolean tryRead(long position, byte[] destination, int offset, int length);
-  }
-
-  private final BlobCache diskCache;
   private final ReadBuffers buffers;
   private final AtomicInteger remainingReadAheadCount = new AtomicInteger();
   private byte @Nullable [] buffer;
 
-  InlinePageReader(BlobCache diskCache, ReadBuffers buffers) {
-    this.diskCache = diskCache;
+  InlinePageReader(ReadBuffers buffers) {
     this.buffers = buffers;
   }
 
   /** Returns whether a row group should wait for {@link #tryReadPages}. Thread-safe. */
   boolean shouldDefer(Blob file, List<ByteRange> ranges) {
     Path path = findPath(file);
-    return (path == null
-            ? file.isRemote() && diskCache.hasRanges(file, ranges)
-            : PageCacheFile.isSupported(path))
+    return path != null
+        && PageCacheFile.isSupported(path)
         && countBufferBytes(ranges) <= buffers.getBufferBytes()
         && remainingReadAheadCount.getAndUpdate(count -> Math.max(0, count - 1)) == 0;
   }
@@ -68,16 +60,8 @@ final class InlinePageReader implements AutoCloseable {
   @Nullable Map<ByteRange, PageRun> tryReadPages(Blob file, List<ByteRange> ranges) {
     Path path = findPath(file);
     Map<ByteRange, PageRun> runs;
-    if (path == null) {
-      runs =
-          tryReadRanges(
-              ranges,
-              (position, destination, offset, length) ->
-                  diskCache.tryReadInline(file, position, destination, offset, length));
-    } else {
-      try (PageCacheFile cachedFile = PageCacheFile.tryOpen(path)) {
-        runs = cachedFile == null ? null : tryReadRanges(ranges, cachedFile::tryRead);
-      }
+    try (PageCacheFile cachedFile = path == null ? null : PageCacheFile.tryOpen(path)) {
+      runs = cachedFile == null ? null : tryReadRanges(ranges, cachedFile);
     }
     if (runs == null) {
       remainingReadAheadCount.set(READ_AHEAD_COUNT_AFTER_MISS);
@@ -86,7 +70,7 @@ final class InlinePageReader implements AutoCloseable {
   }
 
   private @Nullable Map<ByteRange, PageRun> tryReadRanges(
-      List<ByteRange> ranges, RangeReader reader) {
+      List<ByteRange> ranges, PageCacheFile reader) {
     int byteCount = (int) countBufferBytes(ranges);
     if (buffer == null && byteCount >= MIN_BUFFERED_BYTES) {
       buffer = buffers.takeBuffer();

@@ -53,6 +53,9 @@ final class RowGroupPlan {
 
   final Map<LeafColumn, List<PageRun>> pageRuns = new HashMap<>();
 
+  /** The arrays of {@link #pageRuns} that the scan reuses. */
+  final List<byte[]> pageArrays = new ArrayList<>();
+
   /** An upper bound on the bytes to read. */
   long readBytes;
 

@@ -102,7 +102,9 @@ final class RowGroupPlanner {
       currentSection = section;
       expectsRescan = loader.recordScan(section);
     }
-    RowGroupPlan plan = new RowGroupPlan(file, section, rowGroup, remainingSteps);
+    RowGroupPlan plan =
+        new RowGroupPlan(
+            file, isReplicated ? section.asShared() : section, rowGroup, remainingSteps);
     for (int index : outputIndexes) {
       plan.usedColumns.set(index);
     }

@@ -39,6 +39,7 @@ final class RowGroupQueue {
   private final Deque<OpeningSplit> openingSplits = new ArrayDeque<>();
   private final Deque<RowGroupPlan> plans = new ArrayDeque<>();
   private @Nullable OpeningSplit lastSplit;
+  private @Nullable RowGroupPlan returnedPlan;
 
   /** The index of the next row group to consider in the file of the first opening split. */
   private int nextRowGroup;
@@ -67,8 +68,15 @@ final class RowGroupQueue {
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
-  /** Returns the next row group that has blocks to scan if it is loaded, and otherwise null. */
+  /**
+   * Returns the next row group that has blocks to scan if it is loaded, and otherwise null.
+   * Invalidates the pages of the previous one.
+   */
   @Nullable RowGroupPlan pollRowGroup() {
+    if (returnedPlan != null) {
+      loader.releasePages(returnedPlan);
+      returnedPlan = null;
+    }
     startReads(0, false);
     while (!plans.isEmpty() && plans.getFirst().readiness.isDone()) {
       RowGroupPlan plan = plans.getFirst();
@@ -85,6 +93,7 @@ final class RowGroupQueue {
           startReads(1, false);
         }
         returnedCount++;
+        returnedPlan = plan;
         return plan;
       }
       prunedRowGroupCount++;
