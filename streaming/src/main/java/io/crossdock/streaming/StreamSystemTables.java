@@ -1,6 +1,7 @@
 package io.crossdock.streaming;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.TableStore;
@@ -27,6 +28,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.StreamService.Backlog;
 import io.crossdock.streaming.StreamService.SourceProgress;
 import io.crossdock.streaming.offset.TopicInspector;
+import io.crossdock.streaming.placement.CheckpointPhases;
 import io.crossdock.streaming.placement.JobHistory;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,13 +36,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that stream jobs contribute to system tables. */
@@ -58,7 +63,54 @@ final class StreamSystemTables {
       long alignmentMs,
       long maxBufferedBytes,
       long snapshotBytes,
-      @Nullable String error) {}
+      @Nullable String error,
+      @Nullable Long triggerDelayMs,
+      @Nullable Long sourceWaitMs,
+      @Nullable Long sourceComputeMs,
+      @Nullable Long sourceWriteMs,
+      @Nullable Long keyedWaitMs,
+      @Nullable Long keyedComputeMs,
+      @Nullable Long keyedWriteMs,
+      @Nullable Long acknowledgementMs,
+      @Nullable Long metadataMs,
+      @Nullable Long logMs,
+      @Nullable Long eventCount,
+      @Nullable Long fileCount,
+      @Nullable Long cpuMs,
+      @Nullable String slowestWorker) {
+    static CheckpointRow fromCheckpoint(String jobId, JobHistory.Checkpoint checkpoint) {
+      CheckpointSummary summary = checkpoint.summary();
+      Optional<CheckpointPhases> phases = Optional.ofNullable(checkpoint.phases());
+      Function<ToLongFunction<CheckpointPhases>, @Nullable Long> value =
+          getter -> phases.map(getter::applyAsLong).orElse(null);
+      boolean isCompleted = summary.error() == null;
+      return new CheckpointRow(
+          jobId,
+          summary.checkpointId(),
+          isCompleted ? "completed" : "aborted",
+          isCompleted ? Instant.ofEpochMilli(summary.endMillis()) : null,
+          summary.durationMs(),
+          summary.alignmentMs(),
+          summary.maxBufferedBytes(),
+          summary.snapshotBytes(),
+          summary.error(),
+          value.apply(CheckpointPhases::triggerDelayMs),
+          value.apply(times -> NANOSECONDS.toMillis(times.source().waitNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.source().computeNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.source().writeNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.keyed().waitNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.keyed().computeNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.keyed().writeNanos())),
+          value.apply(CheckpointPhases::acknowledgementMs),
+          value.apply(CheckpointPhases::metadataMs),
+          value.apply(times ->
+              Math.max(0, summary.durationMs() - times.acknowledgementMs() - times.metadataMs())),
+          value.apply(CheckpointPhases::eventCount),
+          value.apply(CheckpointPhases::fileCount),
+          value.apply(CheckpointPhases::cpuMs),
+          phases.map(CheckpointPhases::slowestWorker).orElse(null));
+    }
+  }
 
   /**
    * One row of {@code system.source_offsets}. The end offset and the lag are NULL while Kafka does
@@ -121,32 +173,21 @@ final class StreamSystemTables {
         .forEach((jobId, history) -> {
           // The log has the last completed checkpoint, also one of another master or one whose
           // commit had an unknown outcome.
-          SortedMap<Long, CheckpointSummary> summaries = new TreeMap<>();
+          SortedMap<Long, JobHistory.Checkpoint> checkpoints = new TreeMap<>();
           history
               .getCheckpoints()
-              .forEach(summary -> summaries.put(summary.checkpointId(), summary));
+              .forEach(known -> checkpoints.put(known.summary().checkpointId(), known));
           log.getLocalSnapshot()
               .get(StreamCatalog.PROGRESS, jobId)
               .map(JobProgress::lastCheckpoint)
               .ifPresent(logged ->
-                  summaries.merge(
+                  checkpoints.merge(
                       logged.checkpointId(),
-                      logged,
-                      (known, _) -> known.error() == null ? known : logged));
-          for (CheckpointSummary summary : summaries.values()) {
-            boolean isCompleted = summary.error() == null;
-            rows.add(
-                new CheckpointRow(
-                    jobId,
-                    summary.checkpointId(),
-                    isCompleted ? "completed" : "aborted",
-                    isCompleted ? Instant.ofEpochMilli(summary.endMillis()) : null,
-                    summary.durationMs(),
-                    summary.alignmentMs(),
-                    summary.maxBufferedBytes(),
-                    summary.snapshotBytes(),
-                    summary.error()));
-          }
+                      new JobHistory.Checkpoint(logged, null),
+                      (known, other) -> known.summary().error() == null ? known : other));
+          checkpoints
+              .values()
+              .forEach(checkpoint -> rows.add(CheckpointRow.fromCheckpoint(jobId, checkpoint)));
         });
     return rows;
   }
