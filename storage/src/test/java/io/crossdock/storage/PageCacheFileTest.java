@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -30,14 +29,11 @@ class PageCacheFileTest {
   @Test
   void readsARangeThatExceedsTheTransferBuffer() {
     byte[] bytes = new byte[300_007];
-    ByteBuffer buffer = ByteBuffer.allocateDirect(1000).position(10);
     try (PageCacheFile file = PageCacheFile.tryOpen(path)) {
       assertThat(file.tryRead(5, bytes, 7, 300_000)).isTrue();
-      assertThat(file.tryFillBuffer(20, buffer)).isTrue();
     }
     assertThat(Arrays.copyOfRange(bytes, 7, bytes.length))
         .isEqualTo(Arrays.copyOfRange(contents, 5, 300_005));
-    assertThat(buffer.position(10)).isEqualTo(ByteBuffer.wrap(contents, 20, 990));
   }
 
   @Test

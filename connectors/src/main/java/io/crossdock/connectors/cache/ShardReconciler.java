@@ -202,7 +202,7 @@ final class ShardReconciler implements AutoCloseable {
     Map<ShardSet, List<NodeAddress>> groups = new LinkedHashMap<>();
     shards
         .boxed()
-        .collect(Collectors.groupingBy(members::listPeerReplicas))
+        .collect(Collectors.groupingBy(shard -> members.listPeerReplicas(shard)))
         .forEach((sources, group) ->
             group.stream()
                 .gather(Gatherers.windowFixed(SHARDS_PER_LIST))
