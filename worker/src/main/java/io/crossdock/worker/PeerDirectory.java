@@ -1,6 +1,6 @@
 package io.crossdock.worker;
 
-import io.crossdock.connectors.shardStore.ShardStore;
+import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.protocol.AttemptId;
