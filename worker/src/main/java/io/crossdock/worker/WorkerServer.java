@@ -364,10 +364,7 @@ public final class WorkerServer implements AutoCloseable {
 
   private void reportShards(List<Connection> masters) {
     ShardReport report =
-        new ShardReport(
-            storeId,
-            shardStore.hasData(),
-            shardStore.getFilledShards());
+        new ShardReport(storeId, shardStore.hasData(), shardStore.getFilledShards());
     masters.forEach(master -> master.send(Lane.CONTROL, report));
   }
 

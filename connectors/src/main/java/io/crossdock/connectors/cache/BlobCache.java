@@ -46,8 +46,8 @@ public interface BlobCache {
 
   /**
    * Fills {@code reads} from the local disk, a replica or the blob store. Fails only if the blob
-   * store does, or with a {@link java.nio.file.NoSuchFileException} if no replica supplies a derived
-   * object. Never blocks.
+   * store does, or with a {@link java.nio.file.NoSuchFileException} if no replica supplies a
+   * derived object. Never blocks.
    */
   CompletableFuture<Void> readRanges(
       Section section, List<RangeRead> reads, IoClass ioClass, String jobId);

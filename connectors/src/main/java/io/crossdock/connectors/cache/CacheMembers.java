@@ -1,15 +1,17 @@
 package io.crossdock.connectors.cache;
 
-import java.util.stream.Stream;
 import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.rpc.NodeAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The placement map and the live workers, as this worker knows them. Immutable. */
 final class CacheMembers {
-  /** What this worker is for a section. A filling replica, or a reader of a shared one, is first. */
+  /**
+   * What this worker is for a section. A filling replica, or a reader of a shared one, is first.
+   */
   enum Role {
     NONE,
     SECOND,

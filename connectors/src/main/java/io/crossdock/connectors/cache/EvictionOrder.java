@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders sections by rank, and then by their last use. Lowest are those of shards that this worker
- * no longer holds, then those that were scanned never, once and repeatedly; of each, second replicas
- * are lower than first ones. Not thread-safe.
+ * no longer holds, then those that were scanned never, once and repeatedly; of each, second
+ * replicas are lower than first ones. Not thread-safe.
  */
 final class EvictionOrder {
   static final int NO_RANK = -1;

@@ -24,8 +24,8 @@ final class FetchRegistry {
 
   /**
    * Passes to {@code fetcher} those {@code pages} that are neither cached nor being fetched. The
-   * future gives them once all fetches of {@code pages} have ended. A reader never waits for a fetch of a lower
-   * priority than {@code ioClass}.
+   * future gives them once all fetches of {@code pages} have ended. A reader never waits for a
+   * fetch of a lower priority than {@code ioClass}.
    */
   CompletableFuture<RoaringBitmap> fetchOnce(
       Blob blob,

@@ -38,8 +38,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The sections on a worker's local disk, which survive a restart. Thread-safe. A failure of the disk
- * is a miss and never an error. Only the methods that say so block.
+ * The sections on a worker's local disk, which survive a restart. Thread-safe. A failure of the
+ * disk is a miss and never an error. Only the methods that say so block.
  */
 final class LocalSections {
   private static final Logger LOG = LoggerFactory.getLogger(LocalSections.class);

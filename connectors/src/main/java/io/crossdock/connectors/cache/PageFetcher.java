@@ -18,8 +18,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Reads pages from the local disk, the other replicas or else the blob store, and stores them if
- * this worker is a replica. While the first replica of a section responds, only that worker reads it
- * from the blob store. Thread-safe; no method blocks.
+ * this worker is a replica. While the first replica of a section responds, only that worker reads
+ * it from the blob store. Thread-safe; no method blocks.
  */
 final class PageFetcher {
   /** 256 KB. Reading such a gap costs less than another request to the blob store. */

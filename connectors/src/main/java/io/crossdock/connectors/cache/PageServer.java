@@ -89,7 +89,9 @@ final class PageServer {
     if (disk.readPages(blob, pages, PageSink.ofReads(reads)).isEmpty()) {
       origin.reply(
           new PagesReply(runs, false),
-          reads.stream().map(read -> ByteBuffer.wrap(read.destination())).toArray(ByteBuffer[]::new));
+          reads.stream()
+              .map(read -> ByteBuffer.wrap(read.destination()))
+              .toArray(ByteBuffer[]::new));
     } else {
       origin.reply(EMPTY_REPLY);
     }

@@ -1,7 +1,5 @@
 package io.crossdock.connectors.cache;
 
-import java.nio.ByteBuffer;
-import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.connectors.cache.CacheMessage.PagesReply;
@@ -13,7 +11,9 @@ import io.crossdock.rpc.Transport;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -55,8 +55,8 @@ final class PeerReader {
   }
 
   /**
-   * Passes the requested pages that {@code peer} supplies to {@code sink}, and gives the others. A failure of the
-   * peer does not fail the future.
+   * Passes the requested pages that {@code peer} supplies to {@code sink}, and gives the others. A
+   * failure of the peer does not fail the future.
    */
   CompletableFuture<RoaringBitmap> readPages(NodeAddress peer, ReadPages request, PageSink sink) {
     return readPages(peer, request, sink, System.nanoTime() + PENDING_TIMEOUT.toNanos());
@@ -87,8 +87,8 @@ final class PeerReader {
               .add(response.payload().length);
           return ioScheduler
               .run(ioClass, () -> deliverPages(runs, response.payload(), sink))
-              .thenCompose(
-                  _ -> readPages(peer, request.withPages(RoaringBitmap.andNot(pages, received)), sink));
+              .thenCompose(_ ->
+                  readPages(peer, request.withPages(RoaringBitmap.andNot(pages, received)), sink));
         })
         .exceptionally(failure -> {
           LOG.debug("Cannot read {} from the cache of {}", section, peer, failure);
@@ -105,7 +105,8 @@ final class PeerReader {
 
   private static Lane selectLane(ReadPages request) {
     return request.ioClass() == IoClass.QUERY
-            && request.pages().stream().mapToInt(Pages.Run::getPageCount).sum() <= MAX_SHORT_REQUEST_PAGE_COUNT
+            && request.pages().stream().mapToInt(Pages.Run::getPageCount).sum()
+                <= MAX_SHORT_REQUEST_PAGE_COUNT
         ? Lane.SHORT_QUERY
         : Lanes.getLane(request.ioClass());
   }

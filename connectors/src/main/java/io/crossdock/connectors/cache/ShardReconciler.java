@@ -1,6 +1,5 @@
 package io.crossdock.connectors.cache;
 
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.connectors.cache.CacheMessage.ListSections;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.connectors.cache.CacheMessage.SectionList;
@@ -9,6 +8,7 @@ import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -26,8 +26,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Sends the pages of new blobs from their writer's memory to one replica each, and stores those that
- * other workers send. The other replica copies them from there. Thread-safe.
+ * Sends the pages of new blobs from their writer's memory to one replica each, and stores those
+ * that other workers send. The other replica copies them from there. Thread-safe.
  */
 final class WriteForwarder {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);

@@ -61,7 +61,8 @@ public final class DataFileWriter implements AutoCloseable {
     this.partitionValues = partitionValues;
     this.blobStore = blobStore;
     this.cachedCopy =
-        diskCache.startWriteThrough(new Blob(path, Blob.UNKNOWN_SIZE, 0), Math.max(1, target.rowGroupsPerSplit()), ioClass);
+        diskCache.startWriteThrough(
+            new Blob(path, Blob.UNKNOWN_SIZE, 0), Math.max(1, target.rowGroupsPerSplit()), ioClass);
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
     this.jobId = jobId;
@@ -156,14 +157,17 @@ public final class DataFileWriter implements AutoCloseable {
             .thenRun(() -> queuedBytes.addAndGet(-byteCount));
   }
 
-  private CompletableFuture<Void> startWrite(List<ByteSink> parts, List<Long> rowGroupOffsets, boolean isLast) {
+  private CompletableFuture<Void> startWrite(
+      List<ByteSink> parts, List<Long> rowGroupOffsets, boolean isLast) {
     CompletableFuture<Void> write =
-        ioScheduler.runForLocation(path, ioClass, jobId, () -> writeParts(parts, rowGroupOffsets, isLast));
+        ioScheduler.runForLocation(
+            path, ioClass, jobId, () -> writeParts(parts, rowGroupOffsets, isLast));
     runningWrite = write;
     return write;
   }
 
-  private synchronized void writeParts(List<ByteSink> parts, List<Long> rowGroupOffsets, boolean isLast) {
+  private synchronized void writeParts(
+      List<ByteSink> parts, List<Long> rowGroupOffsets, boolean isLast) {
     try {
       if (isClosed) {
         throw new IOException("the writer was closed");

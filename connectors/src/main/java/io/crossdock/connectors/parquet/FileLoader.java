@@ -1,8 +1,8 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.BlobCache;
+import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.BloomFilterLayout;
 import io.crossdock.parquet.format.LittleEndian;
@@ -330,8 +330,7 @@ final class FileLoader {
 
   private void readRanges(BlobReader reader, List<ByteRange> ranges, Map<ByteRange, PageRun> runs)
       throws IOException {
-    for (List<ByteRange> request :
-        coalesceRanges(ranges)) {
+    for (List<ByteRange> request : coalesceRanges(ranges)) {
       long start = request.getFirst().offset();
       byte[] bytes = readBytes(reader, start, (int) (request.getLast().getEnd() - start));
       request.forEach(range ->

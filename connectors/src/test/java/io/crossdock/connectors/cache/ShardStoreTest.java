@@ -73,7 +73,8 @@ class ShardStoreTest {
         int shard = cluster.map.findShard(section.placementHash());
         long sectionBytes =
             Pages.countBytes(Pages.coverRange(section.startOffset(), section.endOffset()));
-        waitUntil(() -> node.store().measureShards(SHARD_COUNT)[shard] >= sectionBytes - 2 * Pages.PAGE_BYTES);
+        waitUntil(() ->
+            node.store().measureShards(SHARD_COUNT)[shard] >= sectionBytes - 2 * Pages.PAGE_BYTES);
       }
     }
   }
@@ -110,7 +111,10 @@ class ShardStoreTest {
     Section shared = listSections(createBlob("small")).getFirst().asShared();
     nodes.forEach(node -> cluster.scanSection(node, shared).join());
     Node reader =
-        nodes.stream().filter(node -> !cluster.listReplicas(shared).contains(node)).findAny().orElseThrow();
+        nodes.stream()
+            .filter(node -> !cluster.listReplicas(shared).contains(node))
+            .findAny()
+            .orElseThrow();
     cluster.listReplicas(shared).forEach(cluster::stopNode);
     long storeBytes = cluster.storeBytes.get();
     cluster.scanSection(reader, shared).join();
@@ -134,11 +138,14 @@ class ShardStoreTest {
       reads.forEach(read -> Arrays.fill(read.destination(), (byte) 0));
       long deviceBytes = readCounter("disk_cache_device_read_bytes");
       store.readRanges(section, reads, IoClass.QUERY, "job").join();
-      assertThat((readCounter("disk_cache_device_read_bytes") - deviceBytes) / (double) reads.stream().mapToLong(RangeRead::length).sum())
+      assertThat(
+              (readCounter("disk_cache_device_read_bytes") - deviceBytes)
+                  / (double) reads.stream().mapToLong(RangeRead::length).sum())
           .isBetween(1.0, 1.15);
       for (RangeRead read : reads) {
         assertThat(read.destination())
-            .isEqualTo(Arrays.copyOfRange(cluster.contents, (int) read.offset(), (int) read.getEnd()));
+            .isEqualTo(
+                Arrays.copyOfRange(cluster.contents, (int) read.offset(), (int) read.getEnd()));
       }
     }
   }
@@ -213,7 +220,8 @@ class ShardStoreTest {
   @EnumSource
   void replacesDamagedPagesAfterARestart(Damage damage) throws IOException {
     cluster.startNodes(1);
-    List<Blob> blobs = Stream.of("a", "b").map(name -> new Blob("s3://bucket/" + name, 600_000, 0)).toList();
+    List<Blob> blobs =
+        Stream.of("a", "b").map(name -> new Blob("s3://bucket/" + name, 600_000, 0)).toList();
     blobs.forEach(cluster::queryFile);
     cluster.close();
     List<Path> files = MoreFiles.listFiles(directory.resolve("worker-0"));
@@ -295,7 +303,8 @@ class ShardStoreTest {
       AtomicLong requestCount = new AtomicLong();
       frozen.registerHandler(
           CacheMessage.class,
-          (message, _) -> requestCount.addAndGet(message instanceof CacheMessage.ReadPages ? 1 : 0));
+          (message, _) ->
+              requestCount.addAndGet(message instanceof CacheMessage.ReadPages ? 1 : 0));
       frozen.startAccepting();
       ShardStore store = cluster.startNode("worker-0").store();
       store.setPlacement(
@@ -399,7 +408,11 @@ class ShardStoreTest {
     String location = Blob.DERIVED_PREFIX + "part/5";
     Section object = Section.ofObject(location, 1_300_000, 4);
     Section unsized = Section.ofObject(location, Blob.UNKNOWN_SIZE, 4);
-    nodes.getFirst().store().storeObject(object, Arrays.copyOf(cluster.contents, 1_300_000), IoClass.BATCH).join();
+    nodes
+        .getFirst()
+        .store()
+        .storeObject(object, Arrays.copyOf(cluster.contents, 1_300_000), IoClass.BATCH)
+        .join();
     waitUntil(() -> !nodes.getLast().store().listObjects().isEmpty());
     cluster.close();
 
@@ -416,7 +429,8 @@ class ShardStoreTest {
     assertThat(nodes.getLast().store().getObjectVersion()).isNotEqualTo(version);
     assertThatThrownBy(cluster.readRange(nodes.getFirst(), unsized, 0, 1)::join)
         .hasCauseInstanceOf(NoSuchFileException.class);
-    assertThatThrownBy(nodes.getFirst().store().storeObject(object, new byte[1], IoClass.BATCH)::join)
+    assertThatThrownBy(
+            nodes.getFirst().store().storeObject(object, new byte[1], IoClass.BATCH)::join)
         .hasCauseInstanceOf(IOException.class);
     assertThat(cluster.storeRequestCount).hasValue(0);
   }
@@ -466,7 +480,8 @@ class ShardStoreTest {
     for (int i = 0; i < 5; i++) {
       Blob other = createBlob("other-" + i);
       cluster.queryFile(other);
-      cluster.writeFile(nodes.getFirst(), new Blob(other.location() + "-2", FILE_BYTES, 0), IoClass.BATCH);
+      cluster.writeFile(
+          nodes.getFirst(), new Blob(other.location() + "-2", FILE_BYTES, 0), IoClass.BATCH);
     }
     assertThat(cluster.queryFile(blob)).isZero();
     assertIsOneCopy(cluster.queryFile(createBlob("other-0")));

@@ -103,10 +103,14 @@ final class StoreCluster implements AutoCloseable {
                             .filter(info -> !deletedLocations.contains(info.location()))
                         : new StoreReader());
     ShardStore.Config config =
-        new ShardStore.Config(name, directory.resolve(name), CAPACITY_BYTES / 2, CAPACITY_BYTES, 64);
+        new ShardStore.Config(
+            name, directory.resolve(name), CAPACITY_BYTES / 2, CAPACITY_BYTES, 64);
     Node node =
         new Node(
-            name, transport, ioScheduler, new ShardStore(config, blobStore, ioScheduler, transport));
+            name,
+            transport,
+            ioScheduler,
+            new ShardStore(config, blobStore, ioScheduler, transport));
     transport.startAccepting();
     nodes.add(node);
     publishMap(map);
@@ -117,14 +121,20 @@ final class StoreCluster implements AutoCloseable {
   void startNodes(int count) throws IOException {
     map =
         createMap(
-            count, shard -> shard % count, shard -> count == 1 ? NONE : (shard + 1) % count, _ -> NONE);
+            count,
+            shard -> shard % count,
+            shard -> count == 1 ? NONE : (shard + 1) % count,
+            _ -> NONE);
     for (String name : map.workerNames()) {
       startNode(name);
     }
   }
 
   PlacementMap createMap(
-      int workerCount, IntUnaryOperator firsts, IntUnaryOperator seconds, IntUnaryOperator fillers) {
+      int workerCount,
+      IntUnaryOperator firsts,
+      IntUnaryOperator seconds,
+      IntUnaryOperator fillers) {
     return new PlacementMap(
         map.version() + 1,
         IntStream.range(0, workerCount).mapToObj(i -> "worker-" + i).toList(),
@@ -196,7 +206,9 @@ final class StoreCluster implements AutoCloseable {
         node, section, section.startOffset(), (int) (section.endOffset() - section.startOffset()));
   }
 
-  /** Scans all of {@code file} on each of {@code readers} at once; returns the blob store's bytes. */
+  /**
+   * Scans all of {@code file} on each of {@code readers} at once; returns the blob store's bytes.
+   */
   long scanFile(List<Node> readers, Blob file) {
     long previousBytes = storeBytes.get();
     readers.stream()
