@@ -2,6 +2,7 @@ package io.crossdock.master;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.crossdock.scheduler.placement.ShardTable;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -278,6 +279,7 @@ public final class MasterServer implements AutoCloseable {
     sessionFactory =
         new MasterSessionFactory(services, this::waitForLeader, options.ldapDirectory());
 
+    systemCatalog.addTable(ShardTable.createTable(placement::getMap, workers));
     new NodeVersions(context, masters).addTo(systemCatalog);
     new ClusterTables(config, log, masters, workers).addTo(systemCatalog);
     systemCatalog.addTable(

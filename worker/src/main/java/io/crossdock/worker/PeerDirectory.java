@@ -110,6 +110,18 @@ final class PeerDirectory {
     shardStore.setPlacement(map, shardPeers);
   }
 
+  /** Returns whether a worker that stays is copying a shard of which no replica stays. */
+  synchronized boolean isSupplyingLastReplica() {
+    Set<String> stayingNames = new HashSet<>(shardPeers.keySet());
+    lists.values().forEach(list -> stayingNames.removeAll(list.drainingNames()));
+    return map.findStoredShards(localWorker.name())
+        .streamShards()
+        .anyMatch(shard ->
+            map.fillingReplicas()[shard] != PlacementMap.NONE
+                && stayingNames.contains(map.workerNames().get(map.fillingReplicas()[shard]))
+                && map.findReplica(shard, stayingNames::contains) == null);
+  }
+
   synchronized void removeMaster(Connection master) {
     lists.remove(master);
     maps.remove(master);

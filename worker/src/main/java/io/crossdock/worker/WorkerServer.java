@@ -29,8 +29,6 @@ import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
-import io.crossdock.protocol.placement.ShardReport;
-import io.crossdock.protocol.placement.UpdateMap;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
@@ -91,7 +89,7 @@ public final class WorkerServer implements AutoCloseable {
   private final WorkerContext context;
   private final DataDirectory dataDirectory;
   private final ShardStore shardStore;
-  private final long storeId;
+  private final ShardReporter shardReporter;
   private final DerivedDataService derivedData;
   private final TaskManager tasks;
   private final StreamWorker streams;
@@ -185,13 +183,8 @@ public final class WorkerServer implements AutoCloseable {
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
-    storeId = dataDirectory.loadStoreId();
-    transport.registerHandler(
-        UpdateMap.class,
-        (update, origin) -> {
-          peers.applyMap(origin.getConnection(), update.map());
-          reportShards(List.of(origin.getConnection()));
-        });
+    shardReporter = new ShardReporter(dataDirectory.loadStoreId(), shardStore);
+    shardReporter.registerHandlers(context, peers);
     new DeletionReceiver(context, shardStore, derivedData, streams).registerHandlers();
     HeapGuard.addPool(memoryPool);
   }
@@ -362,12 +355,6 @@ public final class WorkerServer implements AutoCloseable {
     return EndedJobCollector.collectEndedJobs(tasks, listMasters());
   }
 
-  private void reportShards(List<Connection> masters) {
-    ShardReport report =
-        new ShardReport(storeId, shardStore.hasData(), shardStore.getFilledShards());
-    masters.forEach(master -> master.send(Lane.CONTROL, report));
-  }
-
   private synchronized void sendHeartbeats() {
     Map<WorkloadClass, Long> cpuNanos = new EnumMap<>(WorkloadClass.class);
     Map<WorkloadClass, Long> memoryBytes = new EnumMap<>(WorkloadClass.class);
@@ -406,7 +393,7 @@ public final class WorkerServer implements AutoCloseable {
                 .toList(),
             System.currentTimeMillis());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
-    reportShards(listMasters());
+    shardReporter.reportShards(listMasters());
     derivedData.reportEntries(listMasters(), tasks.getOldestJobAge());
     heartbeatCount.incrementAndGet();
   }
@@ -432,7 +419,7 @@ public final class WorkerServer implements AutoCloseable {
 
   /**
    * Prepares a planned stop: asks the masters for no new tasks, waits for the running ones and for
-   * streams to move, and replicates their output. Returns after a minute at the latest; what
+   * streams and last replicas of shards to move, and replicates their output. Returns after a minute at the latest; what
    * remains is recovered as after a crash.
    */
   public void drain() {
@@ -443,7 +430,7 @@ public final class WorkerServer implements AutoCloseable {
     try {
       do {
         Thread.sleep(DRAIN_NOTICE_PERIOD);
-      } while ((tasks.getTaskCount() > 0 || streams.hasTasks())
+      } while ((tasks.getTaskCount() > 0 || streams.hasTasks() || peers.isSupplyingLastReplica())
           && deadlineNanos - System.nanoTime() > 0);
       context
           .segmentStore()

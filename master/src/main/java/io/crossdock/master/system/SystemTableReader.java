@@ -48,6 +48,8 @@ public final class SystemTableReader {
           // The increase of a total during a query has the figures that its own counters hide.
           "worker_counters",
           Set.of("worker_name", "incarnation", "name"),
+          "shards",
+          Set.of("shard", "role", "worker_name", "map_version"),
           "sessions",
           Set.of("pid", "user_name", "master_name", "application_name"),
           "jobs",

@@ -2,6 +2,7 @@ package io.crossdock.scheduler.placement;
 
 import static io.crossdock.plan.scan.PlacementMap.NONE;
 
+import java.util.function.IntPredicate;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.plan.scan.PlacementMap;
@@ -10,7 +11,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -63,54 +63,73 @@ public record Placement(
     PlacementMap remaining =
         map.reindex(filledWorkers, map.getShardCount())
             .reindex(newTarget.workerNames(), newTarget.getShardCount());
-    return new Placement(remaining, newTarget, newHolders, true).advance(Map.of());
+    return new Placement(remaining, newTarget, newHolders, true).advance(WorkerStates.NONE);
   }
 
   /** Makes replicas of the filled shards of each worker, and starts the next fills. */
-  public Placement withFilledShards(Map<String, ShardSet> filledShardsByWorker) {
-    if (filledShardsByWorker.isEmpty()) {
+  public Placement withStates(WorkerStates states) {
+    if (states.drainingNames().isEmpty()
+        && Arrays.stream(map.fillingReplicas()).allMatch(worker -> worker == NONE)) {
       return this;
     }
-    Placement next = advance(filledShardsByWorker);
+    Placement next = advance(states);
     return Arrays.equals(next.map.fillingReplicas(), map.fillingReplicas()) ? this : next;
   }
 
-  private Placement advance(Map<String, ShardSet> filledShardsByWorker) {
+  private Placement advance(WorkerStates states) {
     PlacementMap next = map.reindex(map.workerNames(), map.getShardCount());
+    List<String> names = map.workerNames();
+    IntPredicate isStaying = worker -> states.filledShardsByWorker().containsKey(names.get(worker));
+    int[] stayingWorkers = IntStream.range(0, names.size()).filter(isStaying).toArray();
+    int evacuatedCount = 0;
     for (int shard = 0; shard < map.getShardCount(); shard++) {
       int filling = map.fillingReplicas()[shard];
       ShardSet filled =
-          filling == NONE ? null : filledShardsByWorker.get(map.workerNames().get(filling));
-      advanceShard(
-          next,
-          shard,
+          filling == NONE ? null : states.filledShardsByWorker().get(names.get(filling));
+      List<Integer> sources =
           IntStream.of(
                   map.firstReplicas()[shard],
                   map.secondReplicas()[shard],
                   filled != null && filled.containsHash(shard) ? filling : NONE)
               .filter(worker -> worker != NONE)
               .boxed()
-              .toList());
+              .toList();
+      advanceShard(next, shard, sources, isStaying);
+      if (stayingWorkers.length > 0
+          && sources.stream().noneMatch(isStaying::test)
+          && sources.stream().map(names::get).anyMatch(states.drainingNames()::contains)) {
+        // The last replica is leaving. The target stays, because the drain may be a restart.
+        next.fillingReplicas()[shard] =
+            filled != null ? filling : stayingWorkers[evacuatedCount % stayingWorkers.length];
+        evacuatedCount++;
+      }
     }
     return new Placement(next.withVersion(map.version() + 1), target, holders, hasData);
   }
 
   /** {@code sources} are the workers that have the data of the shard, the first replica first. */
-  private void advanceShard(PlacementMap next, int shard, List<Integer> sources) {
+  private void advanceShard(
+      PlacementMap next, int shard, List<Integer> sources, IntPredicate isStaying) {
     int targetFirst = target.firstReplicas()[shard];
     int targetSecond = target.secondReplicas()[shard];
-    boolean hasFirst = sources.isEmpty() || sources.contains(targetFirst);
-    boolean hasSecond = sources.isEmpty() || targetSecond == NONE || sources.contains(targetSecond);
-    int first = hasFirst ? targetFirst : sources.getFirst();
+    int first =
+        sources.isEmpty() || sources.contains(targetFirst) ? targetFirst : sources.getFirst();
     String firstDomain = holders.get(first).failureDomain();
-    next.firstReplicas()[shard] = first;
-    next.secondReplicas()[shard] =
-        hasSecond && targetSecond != first
+    int second =
+        sources.isEmpty()
             ? targetSecond
             : sources.stream()
                 .filter(worker -> worker != first)
-                .min(Comparator.comparing(i -> holders.get(i).failureDomain().equals(firstDomain)))
+                .min(
+                    Comparator.<Integer, Boolean>comparing(
+                            worker -> !isStaying.test(first) && !isStaying.test(worker))
+                        .thenComparing(worker -> worker != targetSecond)
+                        .thenComparing(
+                            worker -> holders.get(worker).failureDomain().equals(firstDomain)))
                 .orElse(NONE);
-    next.fillingReplicas()[shard] = !hasFirst ? targetFirst : hasSecond ? NONE : targetSecond;
+    next.firstReplicas()[shard] = first;
+    next.secondReplicas()[shard] = first == targetFirst && targetSecond == NONE ? NONE : second;
+    next.fillingReplicas()[shard] =
+        first != targetFirst ? targetFirst : second != targetSecond ? targetSecond : NONE;
   }
 }

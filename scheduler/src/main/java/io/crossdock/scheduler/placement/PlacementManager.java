@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.placement;
 
+import java.util.stream.Collectors;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.metadata.MetadataLog;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Passes each logged placement map to this master's scheduler and workers. On the leader, it also
- * logs the next one when workers join, stay absent or have filled a replica. Thread-safe.
+ * logs the next one when workers join, drain, stay absent or have filled a replica. Thread-safe.
  */
 public final class PlacementManager implements Membership.Listener, AutoCloseable {
   /** Covers the restart of a machine. Second replicas serve the worker's shards meanwhile. */
@@ -44,6 +45,7 @@ public final class PlacementManager implements Membership.Listener, AutoCloseabl
   private final Consumer<PlacementMap> mapListener;
   private final PeriodicTask task = new PeriodicTask();
   private final Set<LiveWorker> workers = new HashSet<>();
+  private final Set<LiveWorker> drainingWorkers = new HashSet<>();
   private final Map<LiveWorker, ShardReport> reports = new HashMap<>();
   private final Map<String, Long> absenceStartNanosByWorker = new HashMap<>();
   private PlacementMap map = PlacementMap.EMPTY;
@@ -91,7 +93,14 @@ public final class PlacementManager implements Membership.Listener, AutoCloseabl
   }
 
   @Override
+  public synchronized void onWorkerDraining(LiveWorker worker) {
+    drainingWorkers.add(worker);
+    task.requestRun();
+  }
+
+  @Override
   public synchronized void onWorkerLost(LiveWorker worker) {
+    drainingWorkers.remove(worker);
     workers.remove(worker);
     reports.remove(worker);
   }
@@ -116,18 +125,12 @@ public final class PlacementManager implements Membership.Listener, AutoCloseabl
       absenceStartNanosByWorker.clear();
       return false;
     }
-    Map<String, ShardSet> filledShardsByWorker = new HashMap<>();
-    currentReports.forEach((worker, report) -> {
-      if (!report.filledShards().isEmpty()) {
-        filledShardsByWorker.put(worker.name(), report.filledShards());
-      }
-    });
     Placement next =
         currentReports.values().stream().anyMatch(ShardReport::hasData)
             ? current.withData()
             : current;
     next =
-        next.withFilledShards(filledShardsByWorker).withHolders(listHolders(next, currentReports));
+        next.withHolders(listHolders(next, currentReports)).withStates(getStates(currentReports));
     if (next == current) {
       return false;
     }
@@ -144,6 +147,16 @@ public final class PlacementManager implements Membership.Listener, AutoCloseabl
 
   private synchronized Map<LiveWorker, ShardReport> copyReports() {
     return Map.copyOf(reports);
+  }
+
+  private synchronized WorkerStates getStates(Map<LiveWorker, ShardReport> currentReports) {
+    Map<String, ShardSet> filledShardsByWorker = new HashMap<>();
+    currentReports.forEach(
+        (worker, report) -> filledShardsByWorker.put(worker.name(), report.filledShards()));
+    Set<String> drainingNames =
+        drainingWorkers.stream().map(LiveWorker::name).collect(Collectors.toSet());
+    filledShardsByWorker.keySet().removeAll(drainingNames);
+    return new WorkerStates(filledShardsByWorker, drainingNames);
   }
 
   /** Returns the reporting workers and those that have not been absent for long, in name order. */

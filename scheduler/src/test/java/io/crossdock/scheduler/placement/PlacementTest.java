@@ -33,15 +33,21 @@ class PlacementTest {
     return Placement.EMPTY.withHolders(holders).withData();
   }
 
+  /** Reports that all workers except {@code drainingNames} have filled their shards. */
+  private static Placement reportFills(Placement placement, Set<String> drainingNames) {
+    Map<String, ShardSet> filled =
+        placement.map().workerNames().stream()
+            .filter(name -> !drainingNames.contains(name))
+            .collect(Collectors.toMap(name -> name, placement.map()::findFillingShards));
+    return placement.withStates(new WorkerStates(filled, drainingNames));
+  }
+
   /** Completes all fills, and verifies that a worker becomes a replica only by a fill. */
   private static Placement completeFills(Placement start) {
     Placement placement = start;
     while (Arrays.stream(placement.map().fillingReplicas()).anyMatch(index -> index != NONE)) {
       PlacementMap before = placement.map();
-      Map<String, ShardSet> filled =
-          before.workerNames().stream()
-              .collect(Collectors.toMap(name -> name, before::findFillingShards));
-      placement = placement.withFilledShards(filled);
+      placement = reportFills(placement, Set.of());
       assertThat(placement.map().version()).isGreaterThan(before.version());
       for (String name : before.workerNames()) {
         PlacementMap after = placement.map();
@@ -183,6 +189,29 @@ class PlacementTest {
       assertIsBalanced(placement);
     }
     assertThat(measureScanImbalance(placement.map())).isLessThan(1.55);
+  }
+
+  @Test
+  void drainMovesOnlyLastReplicasAndARestartUndoesThat() {
+    Placement before = startCluster(createHolders(40));
+    List<String> names = before.map().workerNames();
+    assertThat(reportFills(before, Set.of(names.getFirst()))).isSameAs(before);
+    assertThat(reportFills(before, Set.copyOf(names))).isSameAs(before);
+
+    Set<String> leaving = Set.copyOf(names.subList(32, 40));
+    Placement drained = reportFills(reportFills(before, leaving), leaving);
+    assertThat(reportFills(drained, leaving)).isSameAs(drained);
+    int shardCount = before.map().getShardCount();
+    assertThat(IntStream.range(0, shardCount))
+        .allMatch(shard -> !leaving.containsAll(drained.map().listReplicas(shard)));
+    assertThat(countCopies(before.map(), drained.map()))
+        .isPositive()
+        .isEqualTo(
+            IntStream.range(0, shardCount)
+                .filter(shard -> leaving.containsAll(before.map().listReplicas(shard)))
+                .count());
+    assertThat(countCopies(before.map(), completeFills(drained).map())).isZero();
+    assertIsBalanced(completeFills(drained.withHolders(before.holders().subList(0, 32))));
   }
 
   @Test
