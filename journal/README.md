@@ -76,6 +76,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Queries on live data](live-queries.md)
 - [A join of ten times the memory beside the views](spilling-join.md)
 - [The workers' disks as one cache](cluster-cache.md)
+- [One logged placement map](placement-map.md)
+- [A shard store that only replicas write](shard-store.md)
 - [Joins and aggregations without a shuffle in each execution](partition-cache.md)
 - [Derived data](derived-data.md)
 - [An independent test of derived data and batch features](batch-feature-test.md)
