@@ -476,8 +476,11 @@ class SessionTest {
 
   @Test
   void sizeEstimateFactorDistributesSmallInputs() {
-    runSql(session, "CREATE TABLE small AS SELECT i FROM generate_series(1, 50) t(i)");
-    runSql(session, "INSERT INTO small SELECT i + 50 FROM small");
+    runSql(session, "CREATE TABLE small (i int)");
+    // A file's random name selects its worker, so a few files can all be on one.
+    for (int first = 1; first <= 100; first += 4) {
+      runSql(session, "INSERT INTO small SELECT generate_series(%d, %d)".formatted(first, first + 3));
+    }
     String query = "SELECT count(*) FROM small a JOIN small b ON a.i = b.i + 50";
     assertThat(runSql(session, "SET size_estimate_factor = 1000000; " + query))
         .containsExactly("SET", "50");
