@@ -2,7 +2,6 @@ package io.crossdock.master;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.crossdock.scheduler.placement.ShardTable;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -68,6 +67,7 @@ import io.crossdock.scheduler.membership.WorkerClockQuorum;
 import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.membership.WorkerVerifier;
 import io.crossdock.scheduler.placement.PlacementManager;
+import io.crossdock.scheduler.placement.ShardTable;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.scheduler.stage.RecentQueries;
 import io.crossdock.scheduler.stage.StageSummary;

@@ -36,7 +36,9 @@ final class ShardReporter {
         .registerHandler(
             MeasureShards.class,
             (request, origin) ->
-                context.ioScheduler().run(IoClass.QUERY, () -> origin.reply(measureShards(request))));
+                context
+                    .ioScheduler()
+                    .run(IoClass.QUERY, () -> origin.reply(measureShards(request))));
   }
 
   void reportShards(List<Connection> masters) {

@@ -479,7 +479,8 @@ class SessionTest {
     runSql(session, "CREATE TABLE small (i int)");
     // A file's random name selects its worker, so a few files can all be on one.
     for (int first = 1; first <= 100; first += 4) {
-      runSql(session, "INSERT INTO small SELECT generate_series(%d, %d)".formatted(first, first + 3));
+      runSql(
+          session, "INSERT INTO small SELECT generate_series(%d, %d)".formatted(first, first + 3));
     }
     String query = "SELECT count(*) FROM small a JOIN small b ON a.i = b.i + 50";
     assertThat(runSql(session, "SET size_estimate_factor = 1000000; " + query))

@@ -2,7 +2,6 @@ package io.crossdock.scheduler.placement;
 
 import static io.crossdock.plan.scan.PlacementMap.NONE;
 
-import java.util.function.IntPredicate;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.plan.scan.PlacementMap;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
