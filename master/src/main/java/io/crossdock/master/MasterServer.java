@@ -46,6 +46,7 @@ import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
+import io.crossdock.protocol.placement.ShardReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
@@ -65,6 +66,8 @@ import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.scheduler.membership.WorkerClockQuorum;
 import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.membership.WorkerVerifier;
+import io.crossdock.scheduler.placement.PlacementManager;
+import io.crossdock.scheduler.placement.ShardTable;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.scheduler.stage.RecentQueries;
 import io.crossdock.scheduler.stage.StageSummary;
@@ -213,6 +216,16 @@ public final class MasterServer implements AutoCloseable {
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);
 
+    PlacementManager placement =
+        new PlacementManager(log, Ticker.systemTicker(), scheduler::setPlacementMap);
+    workers.addListener(placement);
+    transport.registerHandler(
+        ShardReport.class,
+        (report, origin) ->
+            workers
+                .findWorker(origin.getConnection())
+                .ifPresent(worker -> placement.handleReport(worker, report)));
+
     SnapshotExpirer expirer = new SnapshotExpirer(context);
     RecentQueries recentQueries = new RecentQueries();
     workerWarmer = new WorkerWarmer(scheduler, recentQueries, context.ownership()::generateJobId);
@@ -272,6 +285,7 @@ public final class MasterServer implements AutoCloseable {
     sessionFactory =
         new MasterSessionFactory(services, this::waitForLeader, options.ldapDirectory());
 
+    systemCatalog.addTable(ShardTable.createTable(placement::getMap, workers));
     new NodeVersions(context, masters).addTo(systemCatalog);
     new ClusterTables(config, log, masters, workers).addTo(systemCatalog);
     systemCatalog.addTable(
@@ -336,6 +350,7 @@ public final class MasterServer implements AutoCloseable {
             overload,
             expirer,
             clockQuorum,
+            placement,
             compactor,
             collector,
             leases,
@@ -364,6 +379,7 @@ public final class MasterServer implements AutoCloseable {
                 () -> getLiveWorkerCount() == 0 ? masters.listPeersWithWorkers() : List.of());
             collector.start(warehouse.getLease());
             clockQuorum.start();
+            placement.start();
             expirer.start();
             history.start();
             interruptedJobs.start();

@@ -7,6 +7,7 @@ import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,12 +98,13 @@ final class JobCoordinator {
       JobSpec spec,
       RetryBudgets budgets,
       CopyInventory copyInventory,
+      Supplier<PlacementMap> placement,
       Consumer<Runnable> eventSink) {
     this.spec = spec;
     this.copyInventory = copyInventory;
     this.budgets = budgets;
     this.eventSink = eventSink;
-    workers = new JobWorkers(spec, budgets);
+    workers = new JobWorkers(spec, budgets, placement);
     for (Stage stage : spec.plan().plan().stages()) {
       StageRun run = new StageRun(spec, stage, workers);
       run.reads.stream()
