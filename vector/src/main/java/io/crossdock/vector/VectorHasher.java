@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Computes 64-bit hashes of rows. Rows that {@link ValueOrder} finds equal have equal hashes, in
  * any encoding and process. All bits are mixed.
  *
- * <p>Except for {@link #createTransient}, the function is part of the stored formats, because it assigns keys to key groups and fills
- * distinct-count sketches. Changing it requires a migration.
+ * <p>Except for {@link #createTransient}, the function is part of the stored formats, because it
+ * assigns keys to key groups and fills distinct-count sketches. Changing it requires a migration.
  */
 public final class VectorHasher {
   private static final VarHandle LONGS =
@@ -24,7 +24,7 @@ public final class VectorHasher {
   private static final long NULL_WORD = 0x5851F42D4C957F2DL;
 
   private final boolean isTransient;
-private long[] words = new long[0];
+  private long[] words = new long[0];
   private DictionaryWords[] dictionaryWords = new DictionaryWords[0];
 
   /** The words of one column's current dictionary, computed once enough rows have used it. */
@@ -186,12 +186,17 @@ private long[] words = new long[0];
       if (dictionary instanceof BytesVector strings) {
         strings.prefetchValues(indexes, 0, rowCount);
       }
-      for (int row = 0; row < rowCount; row++) { words[row] = computeOwnWord(dictionary, indexes[row]); }
+      for (int row = 0; row < rowCount; row++) {
+        words[row] = computeOwnWord(dictionary, indexes[row]);
+      }
     }
   }
 
   private long computeOwnWord(FlatVector vector, int row) {
-    return isTransient && vector instanceof BytesVector bytes && bytes.getType().hasByteOrder() && !bytes.isNull(row)
+    return isTransient
+            && vector instanceof BytesVector bytes
+            && bytes.getType().hasByteOrder()
+            && !bytes.isNull(row)
         ? computeTransientWord(bytes.getData(), bytes.starts[row], bytes.lengths[row])
         : computeWord(vector, row);
   }
@@ -207,7 +212,8 @@ private long[] words = new long[0];
       }
       case BytesVector bytes when isTransient && bytes.getType().hasByteOrder() -> {
         for (int row = 0; row < rowCount; row++) {
-          output[row] = computeTransientWord(bytes.getData(), bytes.starts[row], bytes.lengths[row]);
+          output[row] =
+              computeTransientWord(bytes.getData(), bytes.starts[row], bytes.lengths[row]);
         }
       }
       case BytesVector bytes when bytes.getType().hasByteOrder() -> {
@@ -295,8 +301,8 @@ private long[] words = new long[0];
   }
 
   /**
-   * Like {@link #computeBytesWord}, with 32 bytes per step in two independent products. The loads of
-   * the last step overlap, so that the lengths from 8 to 32 take the same branches.
+   * Like {@link #computeBytesWord}, with 32 bytes per step in two independent products. The loads
+   * of the last step overlap, so that the lengths from 8 to 32 take the same branches.
    */
   public static long computeTransientWord(byte[] data, int start, int length) {
     if (length < Long.BYTES) {
@@ -306,17 +312,27 @@ private long[] words = new long[0];
     long word = length * MULTIPLIER;
     int position = start;
     for (; position < last - 3 * Long.BYTES; position += 4 * Long.BYTES) {
-      word = mixWords(word, data, position, position + Long.BYTES, position + 2 * Long.BYTES, position + 3 * Long.BYTES);
+      word =
+          mixWords(
+              word,
+              data,
+              position,
+              position + Long.BYTES,
+              position + 2 * Long.BYTES,
+              position + 3 * Long.BYTES);
     }
     int span = Math.min(last - start, 3 * Long.BYTES);
     int step = (span + 1) / 3;
- return mixWords(word, data, last - span, last - span + step, last - step, last);
+    return mixWords(word, data, last - span, last - span + step, last - step, last);
   }
 
   /** Each word is also added, because a product is 0 if one of its factors is. */
-  private static long mixWords(long seed, byte[] data, int first, int second, int third, int fourth) {
-    return mixPair((long) LONGS.get(data, first) ^ seed, (long) LONGS.get(data, second) ^ MIX_MULTIPLIER)
-        + mixPair((long) LONGS.get(data, third) ^ NULL_WORD, (long) LONGS.get(data, fourth) ^ ~seed);
+  private static long mixWords(
+      long seed, byte[] data, int first, int second, int third, int fourth) {
+    return mixPair(
+            (long) LONGS.get(data, first) ^ seed, (long) LONGS.get(data, second) ^ MIX_MULTIPLIER)
+        + mixPair(
+            (long) LONGS.get(data, third) ^ NULL_WORD, (long) LONGS.get(data, fourth) ^ ~seed);
   }
 
   private static long mixPair(long left, long right) {

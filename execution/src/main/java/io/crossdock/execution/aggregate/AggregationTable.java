@@ -87,9 +87,11 @@ public final class AggregationTable {
     return table.isIndexedDirectly();
   }
 
-  boolean internsValues() { return table.internsValues(); }
+  boolean internsValues() {
+    return table.internsValues();
+  }
 
-boolean hasCheapLookups() {
+  boolean hasCheapLookups() {
     return table.isIndexedDirectly() || table.hasSeenRuns();
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.execution.aggregate;
 
-import java.util.function.Consumer;
 import io.crossdock.execution.hash.DistinctCodes;
 import io.crossdock.execution.hash.KeyCodec;
 import io.crossdock.execution.operator.ColumnLayout;
@@ -15,6 +14,7 @@ import io.crossdock.vector.RowSelector;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -123,9 +123,13 @@ final class NodeAggregator implements AutoCloseable {
     }
   }
 
-  /** Adds an input batch, or with {@code isDrained} one of {@link #drainGroups}, to the hash table. */
+  /**
+   * Adds an input batch, or with {@code isDrained} one of {@link #drainGroups}, to the hash table.
+   */
   void addToHashTable(RowBatch batch, boolean isDrained) {
-    addRows(step.readsStates() && !isDrained ? batch.selectColumns(stateBatchIndexes) : batch, isDrained || step.readsStates());
+    addRows(
+        step.readsStates() && !isDrained ? batch.selectColumns(stateBatchIndexes) : batch,
+        isDrained || step.readsStates());
   }
 
   private void addRows(RowBatch batch, boolean hasStates) {

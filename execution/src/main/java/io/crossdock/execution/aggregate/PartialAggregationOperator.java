@@ -1,14 +1,14 @@
 package io.crossdock.execution.aggregate;
 
-import io.crossdock.execution.operator.SourceOperator;
-import java.util.List;
-import java.util.function.Consumer;
-import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.RowBatch;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,6 @@ public final class PartialAggregationOperator implements Operator, DeferredRows.
   private @Nullable SourceOperator replayedPartition;
   private int nextPartition;
 
-
   private int maxGroupCount = MAX_GROUP_COUNT;
   private Sample lastSample = Sample.EMPTY;
   private long tableRowCount;
@@ -94,7 +93,9 @@ public final class PartialAggregationOperator implements Operator, DeferredRows.
     }
     tableRowCount += batch.rowCount();
     if (deferredRows != null) {
-      if (!deferredRows.addBatch(batch, maxTableBytes)) { startReplay(deferredRows); }
+      if (!deferredRows.addBatch(batch, maxTableBytes)) {
+        startReplay(deferredRows);
+      }
       return;
     }
     aggregator.addBatch(batch);
@@ -117,7 +118,7 @@ public final class PartialAggregationOperator implements Operator, DeferredRows.
       isFlushing = true;
     } else if (!isFlushing && prefersDeferral()) {
       deferredRows = new DeferredRows(node, aggregator.getKeyIndexes(), context);
- deferredRows.takeGroups(aggregator);
+      deferredRows.takeGroups(aggregator);
       aggregator.releaseArrays();
       memory.forceReserve(0);
     }
@@ -163,13 +164,16 @@ public final class PartialAggregationOperator implements Operator, DeferredRows.
     }
     if (nextPartition < DeferredRows.PARTITION_COUNT) {
       replayedPartition = partitions.openPartition(nextPartition, List.of(rows), List.of());
-      if (nextPartition++ == 1 && !partitions.isBypassing() && fitsTable(partitions.getOutputRowCount())) {
+      if (nextPartition++ == 1
+          && !partitions.isBypassing()
+          && fitsTable(partitions.getOutputRowCount())) {
         partitions.keepGroups();
         allowsDeferral = false;
       }
       return null;
     }
-    remainingBypassRowCount = partitions.isBypassing() ? BYPASS_ROWS_PER_SAMPLED_ROW * tableRowCount : 0;
+    remainingBypassRowCount =
+        partitions.isBypassing() ? BYPASS_ROWS_PER_SAMPLED_ROW * tableRowCount : 0;
     isFlushing |= allowsDeferral;
     deferredRows = null;
     replay = null;
@@ -217,7 +221,9 @@ public final class PartialAggregationOperator implements Operator, DeferredRows.
     if (deferredRows != null && replay == null && isFlushing) {
       startReplay(deferredRows);
     }
-    if (deferredRows != null && replay != null) { return replayRows(deferredRows, replay); }
+    if (deferredRows != null && replay != null) {
+      return replayRows(deferredRows, replay);
+    }
     RowBatch output = bypassedBatch;
     bypassedBatch = null;
     if (isFlushing) {
@@ -226,8 +232,8 @@ public final class PartialAggregationOperator implements Operator, DeferredRows.
         isFlushing = false;
         tableRowCount = 0;
         lastSample = Sample.EMPTY;
- allowsDeferral = true;
- if (isOverLimit) {
+        allowsDeferral = true;
+        if (isOverLimit) {
           isOverLimit = false;
           aggregator.releaseArrays();
           memory.forceReserve(0);

@@ -1,21 +1,24 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.OperatorMemory;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.RowBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.execution.operator.OperatorMemory;
-import io.crossdock.execution.operator.SourceOperator;
-import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.operator.OperatorContext;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.vector.RowBatch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Turns the partitions of {@link DeferredRows} into the states of a partial aggregation, in one
  * reused table. Not thread-safe.
  */
 public final class PartitionAggregator implements AutoCloseable {
-  /** A source that never blocks, of the node's output rows if {@code hasStates}, else of its input. */
+  /**
+   * A source that never blocks, of the node's output rows if {@code hasStates}, else of its input.
+   */
   record Input(SourceOperator source, boolean hasStates) {}
 
   private final NodeAggregator aggregator;
@@ -23,20 +26,25 @@ public final class PartitionAggregator implements AutoCloseable {
   private final long maxTableBytes;
   private final Deque<Input> inputs = new ArrayDeque<>();
   private boolean ownsAggregator;
-private boolean isDraining;
+  private boolean isDraining;
   private boolean keepsGroups;
   private boolean isBypassing;
   private int openedCount;
- private int bufferInputCount;
- private long otherStateCount;
+  private int bufferInputCount;
+  private long otherStateCount;
   private long outputRowCount;
 
   public PartitionAggregator(PlanNode.Aggregate node, OperatorContext context) {
-    this(new NodeAggregator(node, context.getWorkingSetBytes(), 0, new AggregationHistory(), context), context.getWorkingSetBytes(), context);
- ownsAggregator = true; }
+    this(
+        new NodeAggregator(
+            node, context.getWorkingSetBytes(), 0, new AggregationHistory(), context),
+        context.getWorkingSetBytes(),
+        context);
+    ownsAggregator = true;
+  }
 
   /** Borrows {@code aggregator}, which has no groups. */
-PartitionAggregator(NodeAggregator aggregator, long maxTableBytes, OperatorContext context) {
+  PartitionAggregator(NodeAggregator aggregator, long maxTableBytes, OperatorContext context) {
     this.aggregator = aggregator;
     this.maxTableBytes = maxTableBytes;
     memory = new OperatorMemory(context);
@@ -52,18 +60,25 @@ PartitionAggregator(NodeAggregator aggregator, long maxTableBytes, OperatorConte
     return isBypassing;
   }
 
-  long getOutputRowCount() { return outputRowCount; }
+  long getOutputRowCount() {
+    return outputRowCount;
+  }
 
   /**
    * Returns the groups of one partition. The previous result must be finished.
    *
    * @param states further output rows of the node that belong to the partition
    */
-  public SourceOperator openPartition(int partition, List<DeferredRows> buffers, List<SourceOperator> states) {
+  public SourceOperator openPartition(
+      int partition, List<DeferredRows> buffers, List<SourceOperator> states) {
     // Partitions have about equally many groups, but frequent keys give some far more rows.
-    long meanRowCount = buffers.stream().mapToLong(DeferredRows::getRowCount).sum() / DeferredRows.PARTITION_COUNT;
+    long meanRowCount =
+        buffers.stream().mapToLong(DeferredRows::getRowCount).sum() / DeferredRows.PARTITION_COUNT;
     long inputRowCount = meanRowCount * openedCount++ + otherStateCount;
-    isBypassing |= !keepsGroups && (double) outputRowCount > (1 - PartialAggregationOperator.MIN_REDUCTION) * (double) inputRowCount;
+    isBypassing |=
+        !keepsGroups
+            && (double) outputRowCount
+                > (1 - PartialAggregationOperator.MIN_REDUCTION) * (double) inputRowCount;
     buffers.forEach(buffer -> inputs.addAll(buffer.takePartition(partition)));
     bufferInputCount = inputs.size();
     states.forEach(source -> inputs.addFirst(new Input(source, true)));

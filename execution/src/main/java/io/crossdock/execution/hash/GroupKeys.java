@@ -154,7 +154,8 @@ final class GroupKeys {
     }
     int[] ids = valueIds[column].getValues();
     if (values.getGroupCount() > groupCount / MIN_GROUPS_PER_VALUE) {
-      return flat.selectRows(values.getKeyColumn(0), Arrays.copyOfRange(ids, offset, offset + count), count);
+      return flat.selectRows(
+          values.getKeyColumn(0), Arrays.copyOfRange(ids, offset, offset + count), count);
     }
     FlatVector dictionary = dictionaries[column];
     if (dictionary == null || dictionary.getSize() != values.getGroupCount()) {

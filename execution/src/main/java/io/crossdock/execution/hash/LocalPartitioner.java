@@ -3,9 +3,10 @@ package io.crossdock.execution.hash;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
 import org.jspecify.annotations.Nullable;
+
 /**
- * Orders the rows of a batch by a hash of their keys that is independent of their shuffle partition.
- * The partitions must not leave the process. Not thread-safe.
+ * Orders the rows of a batch by a hash of their keys that is independent of their shuffle
+ * partition. The partitions must not leave the process. Not thread-safe.
  */
 public final class LocalPartitioner {
   private final int[] keyIndexes;
@@ -16,7 +17,9 @@ public final class LocalPartitioner {
   private long[] hashes = new long[0];
   private int[] partitions = new int[0];
 
-  /** Each {@code depth} has an independent hash function, so that a partition can be divided again. */
+  /**
+   * Each {@code depth} has an independent hash function, so that a partition can be divided again.
+   */
   public LocalPartitioner(int[] keyIndexes, int partitionCount, int depth) {
     this.keyIndexes = keyIndexes;
     this.partitionCount = partitionCount;

@@ -1,6 +1,5 @@
 package io.crossdock.execution.hash;
 
-import io.crossdock.vector.BytesVector;
 import io.crossdock.execution.operator.BatchSource;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
@@ -8,10 +7,10 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SlicingSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.operator.SpillFile;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
-import io.crossdock.vector.VectorHasher;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,11 +29,10 @@ public final class PartitionedRows implements AutoCloseable {
   private static final long MAX_CHUNK_BYTES = 192 << 10;
 
   private final List<DataType> types;
-  
-  
+
   private final OperatorContext context;
   private final OperatorMemory memory;
-  
+
   private final @Nullable RowBuffer[] openChunks;
   private final long[] openChunkBytes;
   private final List<ArrayDeque<RowBuffer>> fullChunks = new ArrayList<>();
@@ -44,18 +42,13 @@ public final class PartitionedRows implements AutoCloseable {
   /** For each string column, the bytes of the last full chunk, which the next chunks reserve. */
   private final int[] chunkDataBytes;
 
-  
-  
-
   private @Nullable SpillFile spillFile;
   private int fullChunkCount;
   private long retainedBytes;
- private boolean allowsSpilling = true;
- private boolean isOverLimit;
+  private boolean allowsSpilling = true;
+  private boolean isOverLimit;
 
-  /**
-   * See {@link LocalPartitioner} for {@code depth}.
-   */
+  /** See {@link LocalPartitioner} for {@code depth}. */
   public PartitionedRows(
       List<DataType> types,
       int[] keyIndexes,
@@ -63,7 +56,7 @@ public final class PartitionedRows implements AutoCloseable {
       int depth,
       OperatorContext context) {
     this.types = types;
-    
+
     partitioner = new LocalPartitioner(keyIndexes, partitionCount, depth);
     this.context = context;
     memory = new OperatorMemory(context);
@@ -124,10 +117,9 @@ public final class PartitionedRows implements AutoCloseable {
     }
   }
 
-  
-
   /** Appends a prefix of a range of the sorted rows, and returns its length. */
-  private int appendToChunk(int partition, RowBatch batch, int[] sortedRows, int offset, int count) {
+  private int appendToChunk(
+      int partition, RowBatch batch, int[] sortedRows, int offset, int count) {
     RowBuffer chunk = openChunks[partition];
     if (chunk == null) {
       chunk = new RowBuffer(types);
@@ -151,8 +143,12 @@ public final class PartitionedRows implements AutoCloseable {
       chunk.clear();
     } else if (chunk.getRowCount() == CHUNK_ROW_COUNT || chunkBytes > MAX_CHUNK_BYTES) {
       for (int i = 0; i < types.size(); i++) {
-        boolean isTypical = chunk.getRowCount() == CHUNK_ROW_COUNT && chunkBytes <= MAX_CHUNK_BYTES * 7 / 8;
-        chunkDataBytes[i] = isTypical && chunk.getColumn(i) instanceof BytesVector strings ? strings.getDataSize() : 0;
+        boolean isTypical =
+            chunk.getRowCount() == CHUNK_ROW_COUNT && chunkBytes <= MAX_CHUNK_BYTES * 7 / 8;
+        chunkDataBytes[i] =
+            isTypical && chunk.getColumn(i) instanceof BytesVector strings
+                ? strings.getDataSize()
+                : 0;
       }
       closeChunk(partition);
     }

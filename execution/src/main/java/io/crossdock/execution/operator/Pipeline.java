@@ -40,9 +40,11 @@ public final class Pipeline implements SourceOperator {
     return operator.isReady() ? operator.pollOutput() : null;
   }
 
-  public Operator getOperator() { return operator; }
+  public Operator getOperator() {
+    return operator;
+  }
 
-/** Returns whether the operator has received all of its input. */
+  /** Returns whether the operator has received all of its input. */
   public boolean isSourceFinished() {
     return source == null;
   }

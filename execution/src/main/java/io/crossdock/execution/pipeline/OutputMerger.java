@@ -3,7 +3,6 @@ package io.crossdock.execution.pipeline;
 import io.crossdock.execution.aggregate.DeferredRows;
 import io.crossdock.execution.aggregate.PartitionAggregator;
 import io.crossdock.execution.hash.LocalPartitioner;
-import io.crossdock.execution.hash.BucketSorter;
 import io.crossdock.execution.operator.DriverGroup;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
@@ -13,7 +12,6 @@ import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SlicingSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.operator.TransformOperator;
-import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
@@ -33,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each driver deposits its last rows, ordered by hash bucket. When all have, they take ranges of
  * buckets, and each range is merged in a table that fits the CPU cache. The next stage merges the
  * same rows again, so any row may skip this step: one that does not fit in memory does, and so do
- * the remaining buckets if the drivers turn out to have different groups.
- * A driver can also deposit {@link DeferredRows}, which are then aggregated only once.
+ * the remaining buckets if the drivers turn out to have different groups. A driver can also deposit
+ * {@link DeferredRows}, which are then aggregated only once.
  */
 public final class OutputMerger implements AutoCloseable {
   private static final int BUCKET_COUNT = DeferredRows.PARTITION_COUNT;
@@ -47,7 +45,7 @@ public final class OutputMerger implements AutoCloseable {
   private record Chunk(RowBatch rows, int[] offsets, long maxRowBytes) {}
 
   private final PlanNode root;
-private final @Nullable PlanNode mergeNode;
+  private final @Nullable PlanNode mergeNode;
   private final DriverGroup drivers;
   private final OperatorContext context;
   private final CompletableFuture<Void> allDeposited = new CompletableFuture<>();
@@ -55,7 +53,7 @@ private final @Nullable PlanNode mergeNode;
   // Guarded by this object's lock, and constant after allDeposited.
   private final List<Chunk> chunks = new ArrayList<>();
   private final List<DeferredRows> deferredRows = new ArrayList<>();
-private final List<OperatorMemory> memories = new ArrayList<>();
+  private final List<OperatorMemory> memories = new ArrayList<>();
   private int finishedDriverCount;
   private int depositCount;
   private int rangeCount;
@@ -65,7 +63,7 @@ private final List<OperatorMemory> memories = new ArrayList<>();
 
   public OutputMerger(PlanNode root, DriverGroup drivers, OperatorContext context) {
     this.root = root;
-this.drivers = drivers;
+    this.drivers = drivers;
     this.context = context;
     mergeNode =
         switch (root) {
@@ -95,16 +93,20 @@ this.drivers = drivers;
       int maxRangeCount = mergeNode instanceof PlanNode.TopN ? 1 : BUCKET_COUNT;
       rangeCount = (int) Math.min(Math.ceilDiv(rowCount, ROWS_PER_RANGE), maxRangeCount);
       rangeCount = deferredRows.isEmpty() ? rangeCount : BUCKET_COUNT;
-isIneffective = depositCount == 1;
+      isIneffective = depositCount == 1;
     }
     allDeposited.complete(null);
   }
 
-  private synchronized void addDeferredRows(DeferredRows rows) { deferredRows.add(rows); }
+  private synchronized void addDeferredRows(DeferredRows rows) {
+    deferredRows.add(rows);
+  }
 
- private synchronized boolean hasDeferredRows() { return !deferredRows.isEmpty(); }
+  private synchronized boolean hasDeferredRows() {
+    return !deferredRows.isEmpty();
+  }
 
-private synchronized OperatorMemory createMemory() {
+  private synchronized OperatorMemory createMemory() {
     memories.add(new OperatorMemory(context));
     return memories.getLast();
   }
@@ -121,10 +123,14 @@ private synchronized OperatorMemory createMemory() {
     private final Depositor depositor;
     private @Nullable SourceOperator unopenedInput;
     private @Nullable PartitionAggregator partitionAggregator;
-private boolean isDeposited;
+    private boolean isDeposited;
 
-    DriverOutput(PlanNode node, SourceOperator source) { this.node = node; depositor = new Depositor(node, source); unopenedInput = new Pipeline(new SlicingSource(source, node.getOutputTypes()), depositor);
-      if (source instanceof Pipeline pipeline && pipeline.getOperator() instanceof DeferredRows.Producer producer) {
+    DriverOutput(PlanNode node, SourceOperator source) {
+      this.node = node;
+      depositor = new Depositor(node, source);
+      unopenedInput = new Pipeline(new SlicingSource(source, node.getOutputTypes()), depositor);
+      if (source instanceof Pipeline pipeline
+          && pipeline.getOperator() instanceof DeferredRows.Producer producer) {
         producer.setDeferredRowsConsumer(OutputMerger.this::addDeferredRows);
       }
     }
@@ -142,7 +148,9 @@ private boolean isDeposited;
       }
       if (!allDeposited.isDone()) {
         // The last driver merges a few rows in less time than it takes to wake another.
-        return depositor.deposit.size() > 1 || hasDeferredRows() ? SourceOperator.awaitFuture(allDeposited) : null;
+        return depositor.deposit.size() > 1 || hasDeferredRows()
+            ? SourceOperator.awaitFuture(allDeposited)
+            : null;
       }
       int index = nextRangeIndex.getAndIncrement();
       if (index >= rangeCount) {
@@ -194,13 +202,10 @@ private boolean isDeposited;
       if (isFull || !hasEndedInput || drivers.closeGroup() == 1) {
         return batch;
       }
-      
+
       RowBuffer rows = new RowBuffer(types);
       rows.appendRows(
-          batch,
-          partitioner.sortRows(batch, null, batch.rowCount()),
-          0,
-          batch.rowCount());
+          batch, partitioner.sortRows(batch, null, batch.rowCount()), 0, batch.rowCount());
       retainedBytes += rows.getRetainedBytes();
       isFull = retainedBytes > context.getWorkingSetBytes() || !memory.tryReserve(retainedBytes);
       if (isFull) {

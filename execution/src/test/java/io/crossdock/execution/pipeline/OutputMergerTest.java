@@ -1,9 +1,5 @@
 package io.crossdock.execution.pipeline;
 
-import io.crossdock.execution.testing.RandomColumn;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.execution.operator.BatchSource;
@@ -11,6 +7,7 @@ import io.crossdock.execution.operator.DriverGroup;
 import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.testing.RandomColumn;
 import io.crossdock.execution.testing.TestContext;
 import io.crossdock.execution.testing.TestRows;
 import io.crossdock.plan.AggregateCall;
@@ -20,12 +17,15 @@ import io.crossdock.plan.SortKey;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,10 +61,21 @@ class OutputMergerTest {
   /** Driver {@code i} reads {@code keyCount} keys from {@code i * keyStep}. */
   private DriverResult runDrivers(
       TestContext context, UnaryOperator<PlanNode> rootFactory, int keyCount, int keyStep) {
-    return runDrivers(context, rootFactory, DataType.BIGINT, i -> LongStream.range((long) i * keyStep, (long) i * keyStep + keyCount).mapToObj(TestRows::createRow).toList());
+    return runDrivers(
+        context,
+        rootFactory,
+        DataType.BIGINT,
+        i ->
+            LongStream.range((long) i * keyStep, (long) i * keyStep + keyCount)
+                .mapToObj(TestRows::createRow)
+                .toList());
   }
 
-  private DriverResult runDrivers(TestContext context, UnaryOperator<PlanNode> rootFactory, DataType keyType, IntFunction<List<List<Object>>> rowsByDriver) {
+  private DriverResult runDrivers(
+      TestContext context,
+      UnaryOperator<PlanNode> rootFactory,
+      DataType keyType,
+      IntFunction<List<List<Object>>> rowsByDriver) {
     Random random = new Random(1);
     PlanNode input = new PlanNode.Values(List.of(new Column(0, "key", keyType)), List.of());
     PlanNode root = rootFactory.apply(input);
@@ -72,7 +83,8 @@ class OutputMergerTest {
     try (OutputMerger merger =
         new OutputMerger(root, new DriverGroup(DRIVER_COUNT, true), context)) {
       List<SourceOperator> drivers = new ArrayList<>();
-      for (int i = 0; i < DRIVER_COUNT; i++) { List<List<Object>> rows = rowsByDriver.apply(i);
+      for (int i = 0; i < DRIVER_COUNT; i++) {
+        List<List<Object>> rows = rowsByDriver.apply(i);
         rows.forEach(row -> result.expectedCounts().merge(row.get(0), 1L, Long::sum));
         BatchSource source =
             new BatchSource(
@@ -109,14 +121,18 @@ class OutputMergerTest {
   private static IntFunction<List<List<Object>>> drawSparseKeys(DataType type, int rowCount) {
     RandomColumn keys = new RandomColumn(type, 150_000, 0x9E3779B97F4A7C15L, 0.001);
     Random random = new Random(rowCount);
-    return i -> Stream.generate(() -> TestRows.createRow(keys.generateValue(random))).limit(i == DRIVER_COUNT - 1 ? 9000 : rowCount).toList();
+    return i ->
+        Stream.generate(() -> TestRows.createRow(keys.generateValue(random)))
+            .limit(i == DRIVER_COUNT - 1 ? 9000 : rowCount)
+            .toList();
   }
 
   @Test
   void aggregatesTheDeferredRowsOfAllDriversOnce() {
     for (DataType type : List.of(DataType.BIGINT, DataType.TEXT)) {
       TestContext context = new TestContext();
-      DriverResult result = runDrivers(context, OutputMergerTest::countRows, type, drawSparseKeys(type, 160_000));
+      DriverResult result =
+          runDrivers(context, OutputMergerTest::countRows, type, drawSparseKeys(type, 160_000));
       assertThat(context.getMetric("aggregation_deferred_rows")).isPositive();
       assertThat(result.rows()).hasSameSizeAs(result.expectedCounts().keySet());
       assertThat(result.sumCounts()).isEqualTo(result.expectedCounts());
@@ -130,8 +146,13 @@ class OutputMergerTest {
     TestContext context = new TestContext();
     context.setWorkingSetBytes(workingSetBytes);
     List<List<Object>> block = drawSparseKeys(DataType.BIGINT, 400_000).apply(0);
-    List<List<Object>> rows = Collections.nCopies((int) (workingSetBytes / 2_800_000), block).stream().flatMap(List::stream).toList();
-    DriverResult result = runDrivers(context, OutputMergerTest::countRows, DataType.BIGINT, i -> i == 0 ? rows : List.of());
+    List<List<Object>> rows =
+        Collections.nCopies((int) (workingSetBytes / 2_800_000), block).stream()
+            .flatMap(List::stream)
+            .toList();
+    DriverResult result =
+        runDrivers(
+            context, OutputMergerTest::countRows, DataType.BIGINT, i -> i == 0 ? rows : List.of());
     assertThat(context.getMetric("aggregation_deferred_rows")).isBetween(1L, rows.size() - 50_000L);
     assertThat(result.rows().size()).isLessThan(rows.size() / 2);
     assertThat(result.sumCounts()).isEqualTo(result.expectedCounts());

@@ -31,7 +31,7 @@ public final class TestContext implements OperatorContext {
   private final List<CompletableFuture<Void>> pendingWrites = new ArrayList<>();
   private int openSpillFileCount;
   private long workingSetBytes = OperatorContext.super.getWorkingSetBytes();
- private long directTableBytes = workingSetBytes;
+  private long directTableBytes = workingSetBytes;
 
   public TestContext() {
     this(1L << 30, 4 << 20);
@@ -68,9 +68,13 @@ public final class TestContext implements OperatorContext {
   }
 
   @Override
-  public long getWorkingSetBytes() { return workingSetBytes; }
+  public long getWorkingSetBytes() {
+    return workingSetBytes;
+  }
 
-  public void setWorkingSetBytes(long byteCount) { workingSetBytes = byteCount; }
+  public void setWorkingSetBytes(long byteCount) {
+    workingSetBytes = byteCount;
+  }
 
   public void setDirectTableBytes(long byteCount) {
     directTableBytes = byteCount;
