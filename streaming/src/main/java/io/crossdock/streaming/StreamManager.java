@@ -1,5 +1,9 @@
 package io.crossdock.streaming;
 
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.streaming.StreamService.Backlog;
+import io.crossdock.streaming.StreamService.SourceProgress;
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.base.Ticker;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataView;
@@ -27,7 +31,7 @@ import io.crossdock.storage.FilePack;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator.Event;
 import io.crossdock.streaming.checkpoint.IcebergStreamTables;
-import io.crossdock.streaming.checkpoint.RestartThrottle;
+
 import io.crossdock.streaming.checkpoint.StreamTables;
 import io.crossdock.streaming.offset.AdminClients;
 import io.crossdock.streaming.offset.GroupOffsetPublisher;
@@ -75,7 +79,7 @@ public final class StreamManager implements StreamService {
   private final TopicInspector periodicInspector;
   private final StreamSystemTables systemTables;
   private final GroupOffsetPublisher publisher;
-  private final RestartThrottle restartThrottle;
+  
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -89,7 +93,8 @@ public final class StreamManager implements StreamService {
   private final PeriodicTask topicIdTask = new PeriodicTask();
   private final PeriodicTask clockTask = new PeriodicTask();
   private final ClusterClock clock = new ClusterClock();
-  private volatile boolean closed;
+  private final AtomicLong outputsVersion = new AtomicLong();
+ private volatile boolean closed;
 
   private StreamManager(MasterContext context) {
     this.context = context;
@@ -100,7 +105,7 @@ public final class StreamManager implements StreamService {
         new StreamSystemTables(
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
     publisher = new GroupOffsetPublisher(periodicInspector);
-    restartThrottle = new RestartThrottle(context.log(), Ticker.systemTicker());
+    
     tables =
         new IcebergStreamTables(
             context.tableStore(),
@@ -122,8 +127,9 @@ public final class StreamManager implements StreamService {
         .registerHandler(
             StreamReport.class,
             (report, _) ->
-                manager.postEvent(report.job(), new CheckpointCoordinator.ReportReceived(report)));
-    context.membership().addListener(manager.new WorkerListener());
+                manager.postEvent(report.deployment().job(), new CheckpointCoordinator.ReportReceived(report)));
+    context.log().addListener(manager::handleLogChange);
+ context.membership().addListener(manager.new WorkerListener());
     context.ownership().addListener(JobKind.STREAM, manager.new LeaseListener());
     manager.clientEvictionTask.start(
         "kafka-client-eviction",
@@ -150,10 +156,7 @@ public final class StreamManager implements StreamService {
     return topics;
   }
 
-  @Override
-  public RestartThrottle getRestartThrottle() {
-    return restartThrottle;
-  }
+  
 
   @Override
   public SourceDefinition getSourceDefinition(MetadataView view, Relation source) {
@@ -228,6 +231,13 @@ public final class StreamManager implements StreamService {
 
   private boolean isLocal(JobLease lease) {
     return lease.masterName().equals(context.config().name());
+  }
+
+  private void handleLogChange(MetadataSnapshot snapshot) {
+    long version = snapshot.getVersion(StreamCatalog.OUTPUTS.name(), null);
+    if (outputsVersion.getAndSet(version) != version) {
+      eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.OutputsChanged()));
+    }
   }
 
   private void postEvent(JobEpoch job, Event event) {

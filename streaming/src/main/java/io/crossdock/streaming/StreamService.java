@@ -5,7 +5,7 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
-import io.crossdock.streaming.checkpoint.RestartThrottle;
+
 import io.crossdock.streaming.offset.TopicInspector;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +33,7 @@ public interface StreamService extends AutoCloseable {
   /** Returns the client that reads the offsets of topics. */
   TopicInspector getTopicInspector();
 
-  RestartThrottle getRestartThrottle();
+  
 
   /** Returns the definition of a relation of kind SOURCE. */
   SourceDefinition getSourceDefinition(MetadataView view, Relation source);

@@ -1,5 +1,6 @@
 package io.crossdock.streaming;
 
+import io.crossdock.metastore.stream.OutputCounters;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -380,12 +381,7 @@ final class StreamSystemTables {
     String topic =
         KafkaSettings.getTopic(snapshot.get(StreamCatalog.SOURCES, sourceId).orElseThrow());
     QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
-    Long checkpointId =
-        snapshot
-            .get(StreamCatalog.PROGRESS, output.spec().jobId())
-            .map(JobProgress::lastCheckpoint)
-            .map(CheckpointSummary::checkpointId)
-            .orElse(null);
+    Long checkpointId = snapshot.get(OutputCounters.KEYSPACE, output.getId()).map(OutputCounters::lastCommitId).orElse(null);
 
     boolean isSameTopic = committed.topicId() == null || committed.hasSameTopic(endOffsets);
     SortedMap<Integer, SourceOffsets.Position> positions = new TreeMap<>(committed.positions());

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class ChannelTest {
   private static final List<DataType> TYPES = List.of(DataType.BIGINT);
-  private static final GateId GATE = new GateId("job", 1, 0);
+  private static final GateId GATE = new GateId("job", 1, 0, 0);
 
   private final List<NettyTransport> transports = new ArrayList<>();
   private ChannelManager receiver;

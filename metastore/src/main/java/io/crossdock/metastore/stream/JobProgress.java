@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored counters of a stream job.
  *
- * @param nextCheckpointId tasks may have written files for this checkpoint and the one after it,
- *     and for no later one
- * @param nextCompactionId a worker may have written files for this compaction, and for no later one
+ * @param nextCheckpointId that of the job's next commit. Nodes may have written packs for it and
+ *     the one after it, and for no later one
+ * @param nextCompactionId only the default of {@link OutputCounters}
  * @param nowMicros the retention clock of the last completed checkpoint
  */
 public record JobProgress(

@@ -37,7 +37,7 @@ public final class SourceCredentials {
             StreamCatalog.OUTPUTS,
             output.getId(),
             output.withSpec(output.spec().withTopic(changed)));
-        StreamJobs.advanceEpoch(transaction, output.spec().jobId());
+        
       }
     }
   }

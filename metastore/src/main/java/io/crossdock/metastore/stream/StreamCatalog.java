@@ -37,8 +37,8 @@ public final class StreamCatalog {
       new Keyspace<>("stream_progress", JobProgress.class);
 
   /**
-   * By output id. Every change also advances the job's epoch, so a coordinator's outputs are
-   * constant.
+   * By output id. Every write restarts the output: a checkpoint commits its work only if the entry
+   * has the version with which it was deployed.
    */
   public static final Keyspace<StreamOutput> OUTPUTS =
       new Keyspace<>("stream_outputs", StreamOutput.class, OutputMigration::decodeOutput);
@@ -269,35 +269,36 @@ public final class StreamCatalog {
     return new QualifiedName(table.schemaName(), table.name());
   }
 
-  /**
-   * Schedules the deletion of every file that tasks of earlier epochs can have written without a
-   * commit.
-   */
+  /** Schedules the deletion of every file that the output's tasks can have written without a commit. */
   public static void discardUncommittedFiles(
-      MetadataTransaction transaction, OutputSpec spec, JobProgress progress) {
+      MetadataTransaction transaction, OutputSpec spec, JobProgress jobProgress) {
+    OutputCounters progress = OutputCounters.getCounters(transaction, spec.outputId(), jobProgress);
     List<String> directories = new ArrayList<>();
-    Optional<UncommittedRewrite> rewrite = transaction.get(REWRITES, spec.outputId());
-    rewrite.ifPresent(_ -> transaction.remove(REWRITES, spec.outputId()));
-    for (String parent :
-        List.of(spec.table().directory(), spec.errorTable().directory(), spec.stateDirectory())) {
-      directories.add(spec.getCompactionDirectory(parent, progress.nextCompactionId()));
-      rewrite.ifPresent(aborted -> {
-        directories.add(spec.getSourceDirectory(parent, aborted.checkpointId()));
-        directories.add(spec.getKeyedDirectory(parent, aborted.checkpointId()));
-      });
-      for (int i = 0; i < JobProgress.UNCOMMITTED_CHECKPOINT_COUNT; i++) {
-        directories.add(spec.getSourceDirectory(parent, progress.nextCheckpointId() + i));
-        directories.add(spec.getKeyedDirectory(parent, progress.nextCheckpointId() + i));
-      }
-    }
     transaction
-        .get(PACK_PREFIXES, spec.jobId())
+        .get(REWRITES, spec.outputId())
+        .ifPresent(aborted -> {
+          transaction.remove(REWRITES, spec.outputId());
+          directories.addAll(spec.listCheckpointDirectories(aborted.checkpointId()));
+        });
+    for (String parent : spec.listParentDirectories()) {
+      directories.add(spec.getCompactionDirectory(parent, progress.nextCompactionId()));
+    }
+    for (int i = 0; i < JobProgress.UNCOMMITTED_CHECKPOINT_COUNT; i++) {
+      directories.addAll(spec.listCheckpointDirectories(progress.nextCheckpointId() + i));
+    }
+    new Garbage(List.of(), directories, List.of()).addTo(transaction);
+  }
+
+  /** Schedules the deletion of the packs of a job whose epoch has ended, or ends now. */
+  public static void discardUncommittedPacks(MetadataTransaction transaction, String jobId) {
+    transaction
+        .get(PACK_PREFIXES, jobId)
         .ifPresent(prefix -> {
-          transaction.remove(PACK_PREFIXES, spec.jobId());
+          transaction.remove(PACK_PREFIXES, jobId);
+          long nextId = transaction.get(PROGRESS, jobId).orElseThrow().nextCheckpointId();
           for (int i = 0; i < JobProgress.UNCOMMITTED_CHECKPOINT_COUNT; i++) {
-            directories.add(prefix.location() + (progress.nextCheckpointId() + i));
+            Garbage.addDirectory(transaction, prefix.location() + (nextId + i));
           }
         });
-    new Garbage(List.of(), directories, List.of()).addTo(transaction);
   }
 }

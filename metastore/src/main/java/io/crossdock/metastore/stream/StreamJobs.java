@@ -49,9 +49,18 @@ public final class StreamJobs {
         .orElse(StreamOptions.DEFAULT_CHECKPOINT_INTERVAL);
   }
 
-  /** Aborts the checkpoint in progress, and starts a new coordinator. */
+  /** Restarts all outputs of the job, under a new coordinator. */
   public static void advanceEpoch(MetadataTransaction transaction, String jobId) {
     transaction.get(JobLease.KEYSPACE, jobId).orElseThrow().advanceEpoch(transaction);
+  }
+
+  /**
+   * Discards the uncommitted work of an output and of its readers, which then start again. The
+   * job's other outputs continue.
+   */
+  public static void restartOutput(MetadataTransaction transaction, String outputId) {
+    transaction.put(
+        StreamCatalog.OUTPUTS, outputId, transaction.get(StreamCatalog.OUTPUTS, outputId).orElseThrow());
   }
 
   /** Stores a changed source, and restarts its job. */
@@ -120,6 +129,7 @@ public final class StreamJobs {
       transaction.put(
           StreamCatalog.OUTPUTS, output.getId(), output.withSpec(spec.withJobId(jobId)));
     }
+    jobIds.forEach(id -> StreamCatalog.discardUncommittedPacks(transaction, id));
     transaction.put(StreamCatalog.PROGRESS, jobId, merged);
     jobIds.forEach(id -> advanceEpoch(transaction, id));
   }

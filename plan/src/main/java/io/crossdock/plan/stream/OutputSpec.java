@@ -1,5 +1,6 @@
 package io.crossdock.plan.stream;
 
+import java.util.stream.Stream;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.DataType;
 import java.util.List;
@@ -174,6 +175,18 @@ public record OutputSpec(
    */
   public String getKeyedDirectory(String parent, long checkpointId) {
     return getSourceDirectory(parent, checkpointId) + KEYED_DIRECTORY_SUFFIX;
+  }
+
+  /** Returns all directories that can have files of one checkpoint. */
+  public List<String> listCheckpointDirectories(long checkpointId) {
+    return listParentDirectories().stream()
+        .flatMap(parent ->
+            Stream.of(getSourceDirectory(parent, checkpointId), getKeyedDirectory(parent, checkpointId)))
+        .toList();
+  }
+
+  public List<String> listParentDirectories() {
+    return List.of(table.directory(), errorTable.directory(), stateDirectory);
   }
 
   /** Returns the directory below {@code parent} for the files of one compaction. */

@@ -9,7 +9,8 @@ import java.util.Objects;
 /**
  * The values that are fixed from one barrier to the next.
  *
- * @param checkpointId the checkpoint that ends the interval
+ * @param checkpointId the checkpoint that ends the interval. Each deployment has its own sequence
+ * @param packId the id that the job's commit of this interval is expected to have
  * @param nowMicros the clock that retention uses; it never goes back within an epoch
  * @param highestClocks by output id, for the outputs whose {@code now()} can exceed {@code
  *     nowMicros}
@@ -19,20 +20,14 @@ import java.util.Objects;
  * @param tableChanges by output id, the scans that the workers divide in this interval
  */
 public record CheckpointInterval(
-    long checkpointId,
-    long nowMicros,
+    long checkpointId, long packId, long nowMicros,
     Map<String, Long> highestClocks,
     Map<String, Long> watermarks,
     Map<String, Long> highestEventTimes,
     List<JoinedTable> changedTables,
     Map<String, List<ViewScan>> tableChanges) {
   public static final CheckpointInterval EMPTY =
-      new CheckpointInterval(0, 0, Map.of(), Map.of(), Map.of(), List.of(), Map.of());
-
-  public CheckpointInterval {
-    // A master of an earlier release sends none.
-    highestEventTimes = Objects.requireNonNullElse(highestEventTimes, Map.of());
-  }
+      new CheckpointInterval(0, 0, 0, Map.of(), Map.of(), Map.of(), List.of(), Map.of());
 
   public long getNowMicros(String outputId) {
     return Math.max(nowMicros, highestClocks.getOrDefault(outputId, nowMicros));

@@ -1,6 +1,6 @@
 package io.crossdock.protocol.stream;
 
-/** One deployment of a stream job. Every restart has a higher epoch. */
+/** One run of a stream job on a fixed set of workers. Every restart has a higher epoch. */
 public record JobEpoch(String jobId, long epoch) {
   @Override
   public String toString() {

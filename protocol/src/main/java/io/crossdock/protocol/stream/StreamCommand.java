@@ -1,5 +1,6 @@
 package io.crossdock.protocol.stream;
 
+import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
@@ -17,33 +18,43 @@ public sealed interface StreamCommand {
   JobEpoch job();
 
   /**
-   * Replaces the job's tasks. They report on the connection of this message, and stop when it
-   * closes.
+   * Adds tasks, after stopping those of earlier epochs. They report on the connection of this
+   * message, and stop when it closes.
+   */
+  record StartDeployments(JobEpoch job, List<Deploy> deployments) implements StreamCommand {}
+
+  /**
+   * Stops the tasks of one deployment.
+   *
+   * @param stoppedOutputIds the outputs that do not start again, whose local state is deleted
+   */
+  record StopDeployment(JobEpoch job, int deploymentNumber, List<String> stoppedOutputIds)
+      implements StreamCommand {}
+
+  /**
+   * One worker's part of a deployment.
    *
    * @param sources by relation id
+   * @param firstReaderIndexes by source id, the worker index of partition 0. Constant in an epoch
    * @param workers the workers of the job, which divide the partitions of each source
    * @param workerIndex the receiver's index in {@code workers}
-   * @param packPrefix with a checkpoint id, the directory of the packs of small files; null if
-   *     there are none
-   * @param clusterVersion that of the epoch's start; 0 from a master of an earlier release
+   * @param packPrefix with a pack id, the directory of the packs of small files; null if there are
+   *     none
+   * @param clusterVersion that of the deployment's start
    */
   record Deploy(
-      JobEpoch job,
+      DeploymentId id,
       Map<String, SourceDefinition> sources,
+      Map<String, Integer> firstReaderIndexes,
       List<NodeAddress> workers,
       int workerIndex,
       List<OutputState> outputs,
       CheckpointInterval interval,
       @Nullable String packPrefix,
-      int clusterVersion)
-      implements StreamCommand {
-    /**
-     * Returns the index of the worker that reads a partition. Each source starts at another worker.
-     */
+      int clusterVersion) {
+    /** Returns the index of the worker that reads a partition. */
     public int getReaderIndex(String sourceId, int partitionId) {
-      int sourceIndex =
-          (int) sources.keySet().stream().filter(id -> id.compareTo(sourceId) < 0).count();
-      return (sourceIndex + partitionId) % workers.size();
+      return (firstReaderIndexes.getOrDefault(sourceId, 0) + partitionId) % workers.size();
     }
   }
 
@@ -55,10 +66,11 @@ public sealed interface StreamCommand {
    * @param state that of the receiver's key groups
    * @param viewScans what the receiver reads before the first barrier
    * @param isRewriting whether the output's tasks run one step, and acknowledge the first
-   *     checkpoint. It takes no events in this epoch, and only the changes of views that are
+   *     checkpoint. It takes no events in this deployment, and only the changes of views that are
    *     rewriting too, from cluster version 5 on
    * @param syncMillis the earliest {@link StreamReport.OutputProgress#syncMillis}, if there is one
    * @param tombstoneDeadlineMillis likewise
+   * @param cpuShare that of the owner's resource group
    */
   record OutputState(
       OutputSpec spec,
@@ -68,20 +80,22 @@ public sealed interface StreamCommand {
       List<ViewScan> viewScans,
       boolean isRewriting,
       @Nullable Long syncMillis,
-      @Nullable Long tombstoneDeadlineMillis) {}
+      @Nullable Long tombstoneDeadlineMillis, CpuShare cpuShare) {}
 
   /**
-   * Ends the current interval with a barrier. Sent only after the previous checkpoint has
-   * completed.
+   * Ends the current interval of some deployments, at the same offsets if they share a reader. A
+   * deployment gets a barrier only after its previous checkpoint has committed.
    */
-  record TriggerCheckpoint(JobEpoch job, long checkpointId, CheckpointInterval nextInterval)
-      implements StreamCommand {}
+  record TriggerCheckpoint(JobEpoch job, List<Barrier> barriers) implements StreamCommand {}
+
+  /** The end of one deployment's interval. */
+  record Barrier(int deploymentNumber, long checkpointId, CheckpointInterval nextInterval) {}
 
   /**
    * Rewrites each list of {@code fileGroups}, whose files are in one table partition, as one file.
    */
   record CompactFiles(
-      JobEpoch job, long compactionId, WriteTarget target, List<List<FileSplit>> fileGroups)
+      JobEpoch job, int deploymentNumber, long compactionId, WriteTarget target, List<List<FileSplit>> fileGroups)
       implements StreamCommand {}
 
   /**
@@ -90,8 +104,7 @@ public sealed interface StreamCommand {
    *
    * @param publishedId the checkpoint of the last batch that has left the log, or 0
    */
-  record PublishMessages(
-      JobEpoch job,
+  record PublishMessages( JobEpoch job, int deploymentNumber,
       String outputId,
       TopicTarget topic,
       EvaluationContext context,

@@ -1,5 +1,7 @@
 package io.crossdock.protocol.stream;
 
+import java.util.Set;
+import java.util.HashMap;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.table.WrittenFile;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * store.
  */
 public sealed interface StreamReport {
-  JobEpoch job();
+  DeploymentId deployment();
 
   /** A task's part of a checkpoint. */
   sealed interface Acknowledgement extends StreamReport {
@@ -30,7 +32,8 @@ public sealed interface StreamReport {
   }
 
   /**
-   * A source task has sent its barriers and written its files.
+   * The source tasks of one worker have sent a deployment's barriers and written its files. The
+ * event count and CPU time of a shared task are in the report of only one deployment.
    *
    * @param reachability by source id, whether Kafka answered the latest request of the task, if one
    *     has ended
@@ -39,7 +42,7 @@ public sealed interface StreamReport {
    *     Long#MAX_VALUE}
    */
   record SourceCheckpointed(
-      JobEpoch job,
+      DeploymentId deployment,
       long checkpointId,
       int workerIndex,
       List<OutputProgress> outputs,
@@ -47,10 +50,35 @@ public sealed interface StreamReport {
       Map<String, Boolean> reachability,
       long recordMillis,
       long firstUnloadedId,
-      long eventCount,
-      long cpuNanos,
-      TaskPhases phases)
-      implements Acknowledgement {}
+      long eventCount, long cpuNanos, TaskPhases phases) implements Acknowledgement {
+    public SourceCheckpointed withoutProgressOf(Set<String> outputIds) {
+      return new SourceCheckpointed(deployment, checkpointId, workerIndex,
+          outputs.stream().filter(progress -> !outputIds.contains(progress.outputId())).toList(),
+          appends, reachability, recordMillis, firstUnloadedId, eventCount, cpuNanos, phases);
+    }
+
+    /** Returns the report of a deployment, given one for each of its outputs and sources. */
+    public static SourceCheckpointed combineParts(
+        DeploymentId deployment, long checkpointId, int workerIndex, List<SourceCheckpointed> parts) {
+      Map<String, Boolean> reachability = new HashMap<>();
+      for (SourceCheckpointed part : parts) {
+        part.reachability.forEach(
+            (sourceId, isReachable) -> reachability.merge(sourceId, isReachable, Boolean::logicalAnd));
+      }
+      return new SourceCheckpointed(
+          deployment,
+          checkpointId,
+          workerIndex,
+          parts.stream().flatMap(part -> part.outputs.stream()).toList(),
+          parts.stream().flatMap(part -> part.appends.stream()).toList(),
+          reachability,
+          parts.stream().mapToLong(SourceCheckpointed::recordMillis).reduce(-1, Math::max),
+          parts.stream().mapToLong(SourceCheckpointed::firstUnloadedId).reduce(Long.MAX_VALUE, Math::min),
+          parts.stream().mapToLong(SourceCheckpointed::eventCount).sum(),
+          parts.stream().mapToLong(SourceCheckpointed::cpuNanos).sum(),
+          TaskPhases.findLongest(parts));
+    }
+  }
 
   /**
    * The progress of one output in the task's partitions of one source.
@@ -94,7 +122,7 @@ public sealed interface StreamReport {
 
   /** A keyed task has written its snapshot and its changes to the view. */
   record KeyGroupCheckpointed(
-      JobEpoch job,
+      DeploymentId deployment,
       long checkpointId,
       KeyGroupId task,
       StateChanges changes,
@@ -127,22 +155,22 @@ public sealed interface StreamReport {
   /**
    * A keyed task is still working on a long checkpoint, such as the first after a large restore.
    */
-  record CheckpointProgressed(JobEpoch job, KeyGroupId task) implements StreamReport {}
+  record CheckpointProgressed(DeploymentId deployment, KeyGroupId task) implements StreamReport {}
 
   /** A keyed task has waited seconds for one read or write. It is repeated while that lasts. */
-  record KeyGroupBlocked(JobEpoch job, KeyGroupId task) implements StreamReport {}
+  record KeyGroupBlocked(DeploymentId deployment, KeyGroupId task) implements StreamReport {}
 
   /** The result of a compaction: its files, or {@code error}. */
   record FilesCompacted(
-      JobEpoch job, long compactionId, List<WrittenFile> files, @Nullable String error)
+      DeploymentId deployment, long compactionId, List<WrittenFile> files, @Nullable String error)
       implements StreamReport {}
 
   /** Kafka has committed all batches of a sink up to {@code checkpointId}. */
-  record MessagesPublished(JobEpoch job, String outputId, long checkpointId)
+  record MessagesPublished(DeploymentId deployment, String outputId, long checkpointId)
       implements StreamReport {}
 
   /** A publication has failed, and can have taken effect in part. */
-  record PublicationFailed(JobEpoch job, String outputId, SqlState sqlState, String message)
+  record PublicationFailed(DeploymentId deployment, String outputId, SqlState sqlState, String message)
       implements StreamReport {}
 
   /**
@@ -153,7 +181,7 @@ public sealed interface StreamReport {
    * @param unreachableWorker the receiver of a closed channel, if that is the cause
    */
   record TaskFailed(
-      JobEpoch job,
+      DeploymentId deployment,
       int workerIndex,
       List<String> outputIds,
       SqlState sqlState,

@@ -1,5 +1,6 @@
 package io.crossdock.protocol.stream;
 
+import java.util.List;
 /**
  * The consecutive phases of one task in one checkpoint.
  *
@@ -10,4 +11,17 @@ package io.crossdock.protocol.stream;
  */
 public record TaskPhases(long waitNanos, long computeNanos, long writeNanos) {
   public static final TaskPhases NONE = new TaskPhases(0, 0, 0);
+
+  /** Returns the maximum of each phase. */
+  public static TaskPhases findLongest(List<? extends StreamReport.Acknowledgement> reports) {
+    return reports.stream()
+        .map(StreamReport.Acknowledgement::phases)
+        .reduce(
+            NONE,
+            (first, second) ->
+                new TaskPhases(
+                    Math.max(first.waitNanos, second.waitNanos),
+                    Math.max(first.computeNanos, second.computeNanos),
+                    Math.max(first.writeNanos, second.writeNanos)));
+  }
 }

@@ -1,5 +1,16 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.StreamJobs;
+import io.crossdock.streaming.placement.Placement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.MetadataLog;
@@ -33,17 +44,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Coordinates one epoch of a stream job. One thread calls it; the clock, the network, the log and
- * the tables are injected. At most one checkpoint is in progress, and any failure aborts it by
- * ending the epoch, so that the next coordinator restores the last completed one.
+ * the tables are injected. The outputs that read one another are one <i>deployment</i>, which starts,
+ * checkpoints, fails and stops without the others. A failure of a worker, the log or the blob store
+ * ends the epoch, so that the next coordinator restores the last completed checkpoints.
  *
  * <pre>
- * STARTING -> RUNNING       the restart delay has passed and a worker has reported its clock
- * STARTING -> IDLE          no output is running
- * RUNNING -> CHECKPOINTING  the interval has passed, or a source task requests a barrier
- * CHECKPOINTING -> RUNNING  every task has acknowledged, and the log entry has committed
- * any -> ENDING             a worker, a task or an operation has failed, a timeout, or a commit after which the job should move
- * ENDING -> STOPPED         the log has the next epoch
- * any -> STOPPED            the lease is lost, or the log has resumed a failed output
+ * STARTING -> RUNNING  the restart delay has passed and a worker has reported its clock
+ * STARTING -> IDLE     no output is running
+ * any -> ENDING        a failure or timeout, a commit after which the job should move, a change of an idle job, or no deployment remains
+ * ENDING -> STOPPED    the log has the next epoch
+ * any -> STOPPED       the lease is lost
  * </pre>
  */
 public final class CheckpointCoordinator {
@@ -62,7 +72,6 @@ public final class CheckpointCoordinator {
     STARTING,
     IDLE,
     RUNNING,
-    CHECKPOINTING,
     ENDING,
     STOPPED
   }
@@ -79,6 +88,9 @@ public final class CheckpointCoordinator {
   public record WorkerDraining(NodeAddress worker) implements Event {}
 
   public record LeaseLost() implements Event {}
+
+ /** The local log has another version of {@link StreamCatalog#OUTPUTS}. */
+ public record OutputsChanged() implements Event {}
 
   /** The clocks, the workers and Kafka. Only {@link #readPartitionCount} blocks. */
   public interface Environment {
@@ -113,14 +125,15 @@ public final class CheckpointCoordinator {
   private final EpochFailures failures;
   private final WorkerHealth workerHealth;
 
+  private final Deployments deployments;
   private State state = State.STARTING;
   private long deadlineMillis;
-  private CheckpointLog.@Nullable EpochStart start;
-  private @Nullable Deployment deployment;
-  private CheckpointInterval interval = CheckpointInterval.EMPTY;
-  private @Nullable PendingCheckpoint pending;
+  private @Nullable JobProgress progress;
+  private @Nullable List<DeploymentStart> firstStarts;
+  private long intervalMillis;
 
-  private long nextTriggerMillis;
+  /** The retention clock of the latest interval. It never goes back within an epoch. */
+  private long retentionMicros;
 
   /** The highest confirmed time of this epoch, or 0. */
   private long confirmedMillis;
@@ -140,7 +153,8 @@ public final class CheckpointCoordinator {
     failures = new EpochFailures(job, log, tables, history);
     workerHealth = new WorkerHealth(job, history);
     checkpointLog = new CheckpointLog(log, tables, lease, executor);
-    deadlineMillis = environment.getMonotonicMillis() + history.getRestartDelay().toMillis();
+    deployments = new Deployments(job, log, tables, history, environment::sendCommand, checkpointLog::recordStop);
+    deadlineMillis = getNowMillis() + history.getRestartDelay().toMillis();
   }
 
   public State getState() {
@@ -158,62 +172,73 @@ public final class CheckpointCoordinator {
       return;
     }
     try {
-      switch (event) {
-        case TimerFired() -> handleTimer();
-        case ReportReceived(StreamReport report) -> handleReport(report);
-        case LeaseLost() -> stop();
-        case WorkerDraining(NodeAddress worker) -> {
-          if (isDeployed() && getDeployment().workers().contains(worker)) {
-            requestCheckpoint();
-          }
-        }
-        case WorkerLost(NodeAddress worker) -> {
-          if (isDeployed() && getDeployment().workers().contains(worker)) {
-            abortEpoch("worker %s was lost".formatted(worker));
-          }
-        }
+      try {
+        dispatchEvent(event);
+      } catch (OutputFailedException | TableCommitException e) {
+        handleOutputFailure(e);
       }
     } catch (JobLease.FencedException e) {
       stop();
-    } catch (OutputFailedException e) {
-      abortEpoch(failures.handleFailure(e));
-    } catch (TableCommitException e) {
-      abortEpoch(failures.handleFailure(e));
     } catch (RuntimeException | StackOverflowError e) {
       LOGGER.debug("Stream job {} failed in state {}", job, state, e);
       if (state == State.ENDING) {
-        deadlineMillis = environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
+        deadlineMillis = getNowMillis() + RETRY_DELAY_MILLIS;
       } else {
         abortEpoch(QueryException.from(e).getMessage());
       }
     }
   }
 
+  private void dispatchEvent(Event event) {
+    switch (event) {
+      case TimerFired() -> handleTimer();
+      case ReportReceived(StreamReport report) -> handleReport(report);
+      case LeaseLost() -> stop();
+      case OutputsChanged() -> {
+        if (state == State.RUNNING || state == State.IDLE) {
+          requestTimer();
+        }
+      }
+      case WorkerDraining(NodeAddress worker) -> {
+        if (deployments.getWorkers().contains(worker)) {
+          deployments.getAll().forEach(deployment -> deployment.requestCheckpoint(getNowMillis()));
+          requestTimer();
+        }
+      }
+      case WorkerLost(NodeAddress worker) -> {
+        if (deployments.getWorkers().contains(worker)) {
+          abortEpoch("worker %s was lost".formatted(worker));
+        }
+      }
+    }
+  }
+
+  /** The timer follows the events that are already queued, so they share its work. */
+  private void requestTimer() {
+    deadlineMillis = Math.min(deadlineMillis, getNowMillis());
+  }
+
   private void handleTimer() {
-    if (environment.getMonotonicMillis() < deadlineMillis) {
+    if (getNowMillis() < deadlineMillis) {
       return;
     }
     switch (state) {
       case STARTING -> startEpoch();
-      case RUNNING -> triggerCheckpoint();
-      case CHECKPOINTING -> {
-        List<NodeAddress> stalledWorkers =
-            requireNonNull(pending).getStalledWorkerIndexes(getDeployment()::getStageDepth).stream()
-                .map(getDeployment().workers()::get)
-                .toList();
-        String error =
-            "workers %s did not acknowledge within %d s"
-                .formatted(stalledWorkers, history.getCheckpointTimeout().toSeconds());
-        history.recordTimeout(stalledWorkers, environment.getMonotonicMillis());
-        abortEpoch(error);
-      }
+      case RUNNING -> runNextAction();
       case ENDING -> {
-        failures.endEpoch(checkpointLog);
+        failures.logFailures(checkpointLog, true);
         transitionTo(State.STOPPED, Long.MAX_VALUE);
       }
       case IDLE -> {
-        if (!resumeFailedJoins()) {
-          deadlineMillis = environment.getMonotonicMillis() + IDLE_CHECK_MILLIS;
+        resumeFailedJoins();
+        deployments.applyChanges(getNowMillis());
+        if (deployments.getStartMillis() <= getNowMillis()) {
+          endEpoch();
+        } else {
+          deadlineMillis =
+              log.getLocalSnapshot().list(StreamCatalog.FAILED_JOINS).isEmpty()
+                  ? Long.MAX_VALUE
+                  : getNowMillis() + IDLE_CHECK_MILLIS;
         }
       }
       case STOPPED -> {}
@@ -221,82 +246,122 @@ public final class CheckpointCoordinator {
   }
 
   private void startEpoch() {
-    if (start == null) {
-      start = checkpointLog.beginEpoch(history.getSmallOutputs());
+    if (progress == null) {
+      progress = checkpointLog.beginEpoch();
     }
+    if (firstStarts == null) {
+      firstStarts = logStarts();
+    }
+    List<DeploymentStart> starts = firstStarts;
     List<NodeAddress> usableWorkers = getUsableWorkers();
     updateConfirmedTime();
-    if (start.outputs().isEmpty() && start.publications().isEmpty()) {
-      releaseOtherWorkers(List.of());
-      transitionTo(
-          State.IDLE,
-          start.snapshot().list(StreamCatalog.FAILED_JOINS).isEmpty()
-              ? Long.MAX_VALUE
-              : environment.getMonotonicMillis());
+    if (starts.stream().noneMatch(DeploymentStart::needsTasks)) {
+      releaseOtherWorkers();
+      transitionTo(State.IDLE, getNowMillis());
+      startDeployments(starts, new Deployment.IntervalSettings(0, 0, 0));
     } else if (usableWorkers.isEmpty() || confirmedMillis == 0) {
-      deadlineMillis = environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
-    } else if (!stopFutureOutputs(start.outputs())) {
-      deployTasks(start, usableWorkers);
-      start = null;
+      deadlineMillis = getNowMillis() + RETRY_DELAY_MILLIS;
+    } else if (!stopFutureOutputs(starts)) {
+      deployments.setWorkers(
+          Placement.selectWorkers(
+              job.jobId(),
+              usableWorkers,
+              starts.stream().mapToInt(DeploymentStart::getMaxWorkerCount).max().orElseThrow()));
+      history.getRetentionClock().restoreValue(progress, confirmedMillis, getNowMillis());
+      firstStarts = null;
+      transitionTo(State.RUNNING, getNowMillis());
+      startDeployments(starts, advanceClocks(checkpointLog.getNextCheckpointId()));
+      releaseOtherWorkers();
     }
   }
 
-  private void deployTasks(CheckpointLog.EpochStart epochStart, List<NodeAddress> usableWorkers) {
-    Deployment current =
-        Deployment.create(
-            job, epochStart, usableWorkers, log, tables, history, environment.getMonotonicMillis());
-    deployment = current;
-    List<NodeAddress> workers = current.workers();
-    history
-        .getRetentionClock()
-        .restoreValue(epochStart.progress(), confirmedMillis, environment.getMonotonicMillis());
-    startInterval(epochStart.progress().nextCheckpointId());
-    current
-        .buildCommands(job, epochStart, interval, checkpointLog.getWorkerPackPrefix())
-        .forEach(command -> environment.sendCommand(workers.get(command.workerIndex()), command));
-    releaseOtherWorkers(workers);
-    startPublications(epochStart.snapshot());
-    history.recordDeployment(workers.size() + current.keyGroupWorkers().size());
-    LOGGER.info(
-        "Stream job {} runs {} outputs on {} from checkpoint {}",
-        job,
-        current.outputs().size(),
-        workers,
-        interval.checkpointId());
-    transitionTo(
-        State.RUNNING,
-        environment.getMonotonicMillis()
-            + Math.min(current.intervalMillis(), MAX_FIRST_INTERVAL_MILLIS));
+  private List<DeploymentStart> logStarts() {
+    return checkpointLog.startGroups(
+        snapshot -> deployments.listWaitingGroups(snapshot, getNowMillis()), history.getSmallOutputs());
+  }
+
+  private void startDeployments(List<DeploymentStart> starts, Deployment.IntervalSettings settings) {
+    intervalMillis = StreamJobs.getCheckpointInterval(log.getLocalSnapshot(), job.jobId()).toMillis();
+    deployments.startDeployments(
+        starts,
+        settings,
+        checkpointLog.getWorkerPackPrefix(),
+        getNowMillis(),
+        getNowMillis() + Math.min(intervalMillis, MAX_FIRST_INTERVAL_MILLIS),
+        this::handleOutputFailure);
   }
 
   /** The previous owner may be frozen, and so never stop its tasks. */
-  private void releaseOtherWorkers(List<NodeAddress> usedWorkers) {
+  private void releaseOtherWorkers() {
     StreamCommand stop = new StreamCommand.Stop(new JobEpoch(job.jobId(), job.epoch() - 1), true);
     environment.getLiveWorkers().stream()
-        .filter(worker -> !usedWorkers.contains(worker))
+        .filter(worker -> !deployments.getWorkers().contains(worker))
         .forEach(worker -> environment.sendCommand(worker, stop));
+  }
+
+  /** Does the most urgent work that is due, or sets the timer.  */
+  private void runNextAction() {
+    long nowMillis = getNowMillis();
+    if (deployments.hasChanges()) {
+      deployments.applyChanges(nowMillis);
+    }
+    deployments.stopConnectedDeployments();
+    CheckpointSchedule schedule = CheckpointSchedule.compute(deployments.getAll(), nowMillis);
+    if (deployments.getAll().isEmpty()) {
+      // The next epoch selects its workers for the new outputs.
+      endEpoch();
+    } else if (schedule.commitMillis() <= nowMillis) {
+      commitCheckpoint();
+    } else if (schedule.timeoutMillis() <= nowMillis) {
+      handleTimeouts();
+    } else if (deployments.getStartMillis() <= nowMillis) {
+      List<DeploymentStart> starts = logStarts();
+      updateConfirmedTime();
+      if (!stopFutureOutputs(starts)) {
+        boolean isPackOpen = deployments.getAll().stream().anyMatch(RunningDeployment::isIdle);
+        startDeployments(starts, advanceClocks(checkpointLog.getNextCheckpointId() + (isPackOpen ? 0 : 1)));
+      }
+      // A series of statements must not starve the checkpoints.
+      if (state == State.RUNNING && schedule.triggerMillis() <= getNowMillis()) {
+        triggerCheckpoint();
+      }
+    } else if (schedule.triggerMillis() <= nowMillis) {
+      triggerCheckpoint();
+    } else {
+      deadlineMillis = Math.min(schedule.getDeadlineMillis(), deployments.getStartMillis());
+    }
+  }
+
+  private void handleTimeouts() {
+    for (RunningDeployment stalled :
+        deployments.list(deployment -> deployment.isWaitingForTasks() && deployment.getTimeoutMillis() <= getNowMillis())) {
+      if (!stalled.getStaleIds().isEmpty()) {
+        // An output that a statement has stopped can be the cause.
+        deployments.stopDeployment(stalled);
+        continue;
+      }
+      List<NodeAddress> stalledWorkers = stalled.listStalledWorkers();
+      String error =
+          "workers %s did not acknowledge within %d s"
+              .formatted(stalledWorkers, history.getCheckpointTimeout().toSeconds());
+      history.recordTimeout(stalledWorkers, getNowMillis());
+      abortEpoch(error);
+      return;
+    }
   }
 
   private void updateConfirmedTime() {
     confirmedMillis = Math.max(confirmedMillis, environment.getConfirmedMillis().orElse(0));
   }
 
-  private void startInterval(long checkpointId) {
-    interval =
-        getDeployment()
-            .buildInterval(
-                log,
-                checkpointId,
-                Math.max(interval.nowMicros(), readRetentionMicros()),
-                TimeUnit.MILLISECONDS.toMicros(confirmedMillis));
+  private Deployment.IntervalSettings advanceClocks(long packId) {
+    retentionMicros = Math.max(retentionMicros, readRetentionMicros());
+    return new Deployment.IntervalSettings(packId, retentionMicros, TimeUnit.MILLISECONDS.toMicros(confirmedMillis));
   }
 
   /** A restored time in the future must not reach the outputs that are created afterwards. */
   private long readRetentionMicros() {
-    long millis =
-        history
-            .getRetentionClock()
-            .advanceClock(environment.getEpochMillis(), environment.getMonotonicMillis());
+    long millis = history.getRetentionClock().advanceClock(environment.getEpochMillis(), getNowMillis());
     return TimeUnit.MILLISECONDS.toMicros(
         readFutureClocks().isInFuture(millis) ? confirmedMillis : millis);
   }
@@ -305,257 +370,285 @@ public final class CheckpointCoordinator {
     return new FutureClocks(environment.getLatestMillis());
   }
 
-  /** Ends the epoch and returns true if the clock of one of {@code outputs} is in the future. */
-  private boolean stopFutureOutputs(List<StreamOutput> outputs) {
-    Optional<String> error = failures.handleFutureClocks(outputs, readFutureClocks());
-    error.ifPresent(this::abortEpoch);
-    return error.isPresent();
+  private boolean stopFutureOutputs(List<DeploymentStart> starts) {
+    return failFutureOutputs(starts.stream().flatMap(start -> start.outputs().stream()).toList());
+  }
+
+  /** Fails those of {@code outputs} whose clock is in the future; returns true if there is one. */
+  private boolean failFutureOutputs(List<StreamOutput> outputs) {
+    Optional<EpochFailures.Restart> restart = failures.handleFutureClocks(outputs, readFutureClocks());
+    restart.ifPresent(this::restartTasks);
+    return restart.isPresent();
   }
 
   private void triggerCheckpoint() {
-    Deployment current = getDeployment();
-    long dueMillis = deadlineMillis;
-    nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
-    long startMillis = environment.getEpochMillis();
-    long checkpointId = interval.checkpointId();
+    long startMillis = getNowMillis();
+    List<RunningDeployment> idle = deployments.list(RunningDeployment::isIdle);
+    markLaggingDeployments();
+    if (idle.stream().anyMatch(deployment -> deployment.getPlan().readsTables())) {
+      var _ = log.readSnapshot();
+    }
     updateConfirmedTime();
-    startInterval(checkpointId + 1);
-    pending =
-        new PendingCheckpoint(
-            checkpointId,
-            interval,
-            startMillis,
-            current.workers().size(),
-            current.keyGroupWorkers(),
-            current.rewrites().getOutputIds());
-    pending.setTriggerDelay(environment.getMonotonicMillis() - dueMillis);
-    StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId(), interval);
-    current.workers().forEach(worker -> environment.sendCommand(worker, trigger));
-    transitionTo(
-        State.CHECKPOINTING,
-        environment.getMonotonicMillis() + history.getCheckpointTimeout().toMillis());
+    Deployment.IntervalSettings settings = advanceClocks(checkpointLog.getNextCheckpointId() + 1);
+    List<StreamCommand.Barrier> barriers = new ArrayList<>();
+    Map<RunningDeployment, RuntimeException> errors = new LinkedHashMap<>();
+    for (RunningDeployment deployment : idle) {
+      try {
+        CheckpointInterval next =
+            deployment.getPlan().buildInterval(log, deployment.getInterval().checkpointId() + 1, settings);
+        barriers.add(deployment.startCheckpoint(next, startMillis, intervalMillis, history.getCheckpointTimeout()));
+      } catch (OutputFailedException | TableCommitException e) {
+        errors.put(deployment, e);
+      }
+    }
+    StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, barriers);
+    deployments.getWorkers().forEach(worker -> environment.sendCommand(worker, trigger));
+    errors.values().forEach(this::handleOutputFailure);
+  }
+
+  private void markLaggingDeployments() {
+    deployments.list(RunningDeployment::isWaitingForTasks).forEach(RunningDeployment::markLagging);
   }
 
   private void handleReport(StreamReport report) {
-    if (!isDeployed() || !report.job().equals(job)) {
+    RunningDeployment deployment = deployments.find(report.deployment());
+    if (deployment == null) {
       return;
     }
-    getDeployment().rewrites().recordReport(report, environment.getMonotonicMillis());
+    Deployment plan = deployment.getPlan();
+    plan.rewrites().recordReport(report, getNowMillis());
     switch (report) {
-      case StreamReport.TaskFailed failure ->
-          abortEpoch(
-              failures.handleTaskFailure(
-                  failure, getDeployment(), environment.getMonotonicMillis()));
-      case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
+      case StreamReport.TaskFailed failure when !Collections.disjoint(deployment.getStaleIds(), failure.outputIds()) -> {
+ // The files of a dropped output can be gone.
+ deployments.stopDeployment(deployment); requestTimer(); }
+ case StreamReport.TaskFailed failure -> restartTasks(failures.handleTaskFailure(failure, plan, getNowMillis()));
+      case StreamReport.FilesCompacted result -> plan.compactions().recordResult(result);
       case StreamReport.MessagesPublished result -> {
-        getDeployment().publications().recordSuccess(result);
+        plan.publications().recordSuccess(result);
         history.setPublicationError(result.outputId(), null);
       }
       case StreamReport.PublicationFailed failure -> {
-        getDeployment().publications().recordFailure(failure.outputId());
-        failures.handlePublicationFailure(failure).ifPresent(this::abortEpoch);
+        plan.publications().recordFailure(failure.outputId());
+        failures.handlePublicationFailure(failure).ifPresent(this::restartTasks);
       }
-      case StreamReport.KeyGroupBlocked blocked -> {
-        if (pending != null) {
-          pending.markBlocked(blocked.task());
-        }
-      }
-      case StreamReport.CheckpointProgressed progress -> {
-        if (pending != null && pending.isWaitingFor(progress.task())) {
-          pending.markUnblocked(progress.task());
-          deadlineMillis =
-              environment.getMonotonicMillis() + history.getCheckpointTimeout().toMillis();
-        }
-      }
+      case StreamReport.KeyGroupBlocked blocked -> deployment.recordBlockedTask(blocked.task());
+      case StreamReport.CheckpointProgressed progressed ->
+          deployment.recordProgress(progressed.task(), getNowMillis() + history.getCheckpointTimeout().toMillis());
       case StreamReport.Acknowledgement acknowledgement -> {
-        if (pending != null && pending.addAcknowledgement(acknowledgement)) {
+        if (deployment.recordAcknowledgement(acknowledgement, getNowMillis())) {
           history.recordCpuTime(acknowledgement.cpuNanos());
-          pending.recordAcknowledgementTime(environment.getEpochMillis());
-          if (pending.isFullyAcknowledged()) {
-            commitCheckpoint(pending);
+          if (deployment.isAcknowledged()) {
+            requestTimer();
           }
         }
       }
     }
   }
 
-  private void startPublications(MetadataSnapshot snapshot) {
-    getDeployment()
-        .publications()
-        .startPublications(job, snapshot, getDeployment().workers(), environment::sendCommand);
-  }
-
-  private void requestCheckpoint() {
-    nextTriggerMillis = environment.getMonotonicMillis();
-    deadlineMillis = state == State.RUNNING ? nextTriggerMillis : deadlineMillis;
-  }
-
-  private void commitCheckpoint(PendingCheckpoint checkpoint) {
-    Deployment current = getDeployment();
-    checkpoint.addRewrites(current.rewrites().getResults());
-    checkpoint.holdWatermarks(
-        NewPartitions.findAffectedOutputIds(
-            log.getLocalSnapshot(),
-            current.outputs(),
-            checkpoint,
-            environment::readPartitionCount));
+  private void commitCheckpoint() {
+    List<RunningDeployment> acknowledged = deployments.list(RunningDeployment::isAcknowledged);
+    boolean isPartial = acknowledged.size() < deployments.getAll().size();
+    markLaggingDeployments();
+    Map<SourceDefinition, OptionalInt> partitionCounts = new HashMap<>();
+    List<String> advancedOutputIds = new ArrayList<>();
+    for (RunningDeployment deployment : acknowledged) {
+      deployment.prepareCommit();
+      PendingCheckpoint checkpoint = deployment.getCheckpoint();
+      checkpoint.holdWatermarks(
+          NewPartitions.findAffectedOutputIds(
+              log.getLocalSnapshot(),
+              deployment.listCommittingOutputs(),
+              checkpoint,
+              source -> partitionCounts.computeIfAbsent(source, environment::readPartitionCount)));
+      advancedOutputIds.addAll(checkpoint.listAdvancedOutputIds(log.getLocalSnapshot()));
+    }
+    CheckpointStatistics statistics = new CheckpointStatistics(checkpointLog.getNextCheckpointId(), acknowledged);
     Supplier<CheckpointSummary> summary =
-        () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
-    long acknowledgedMillis = environment.getMonotonicMillis();
-    List<String> advancedOutputIds = checkpoint.listAdvancedOutputIds(log.getLocalSnapshot());
-
+        () -> statistics.buildSummary(environment.getEpochMillis(), getNowMillis(), null);
+    long acknowledgedMillis = getNowMillis();
     try {
       checkpointLog.commitCheckpoint(
-          current,
-          checkpoint,
-          history.getPackPolicy().needsMetadataPack(acknowledgedMillis),
-          summary);
+          acknowledged, isPartial, history.getPackPolicy().needsMetadataPack(acknowledgedMillis), statistics, summary);
+    } catch (CheckpointLog.OutputsChangedException _) {
+      return;
     } catch (QueryException e) {
       if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
         throw e;
       }
       throw new OutputFailedException(
-          checkpoint.findLargestStateChange().orElseThrow(() -> e),
+          PendingCheckpoint.findLargestStateChange(statistics.getKeyGroups()).orElseThrow(() -> e),
           "a checkpoint changes too many state files of a view; restore or lower its parallelism, or give the masters more memory:  "
               + e.getMessage());
     }
-    pending = null;
-    recordCompletion(
-        checkpoint, summary.get(), environment.getMonotonicMillis() - acknowledgedMillis);
-    boolean needsResize =
-        history
-            .getSmallOutputs()
-            .recordCheckpoint(log.getLocalSnapshot(), current.outputs(), checkpoint.getKeyGroups());
-    current.joinedTables().releaseLoadsBefore(checkpoint.getFirstUnloadedId());
-    current.tableReaders().releaseVersions(checkpoint.getId(), current.rewrites().getOutputIds());
+    recordCompletion(statistics, summary.get(), getNowMillis() - acknowledgedMillis, isPartial);
     advancedOutputIds.forEach(history::recordOutputProgress);
-
-    checkpoint.getSources().stream()
-        .mapToLong(StreamReport.SourceCheckpointed::recordMillis)
-        .filter(millis -> millis >= 0)
-        .max()
-        .ifPresent(millis ->
-            history.getRetentionClock().recordKafkaTime(millis, environment.getMonotonicMillis()));
-    // A new epoch would repeat a rewrite.
-    boolean hasRewrites = !current.rewrites().getOutputIds().isEmpty();
-    if (!hasRewrites) {
-      current.views().close();
-    }
-    workerHealth.recordCheckpoint(checkpoint, current, environment.getMonotonicMillis());
-    if (stopFutureOutputs(current.outputs())
-        || (hasRewrites ? finishRewrites() : resumeFailedJoins())) {
-      return;
-    }
-    // Only the tasks of a new epoch can use an earlier retention clock.
-    if (needsResize
-        || (checkpointLog.getWorkerPackPrefix() != null)
-            != PackPolicy.needsWorkerPacks(log.getLocalSnapshot())
-        || current.isOutdated(getUsableWorkers())
-        || current.tableReaders().needsNewEpoch()
-        || current.publications().needsNewEpoch(log.getLocalSnapshot())
-        || readRetentionMicros() < interval.nowMicros()) {
-      // Right after a commit, a restart repeats the least work.
-      endEpoch();
-      return;
-    }
-    transitionTo(State.RUNNING, nextTriggerMillis);
-    startPublications(log.getLocalSnapshot());
-    StreamCommand compaction = current.compactions().planAfterCommit(checkpoint);
-    if (compaction != null) {
-      environment.sendCommand(
-          current
-              .workers()
-              .get(
-                  Math.floorMod(
-                      Long.hashCode(checkpoint.getId() * 0x9E3779B97F4A7C15L),
-                      current.workers().size())),
-          compaction);
-    }
+    continueAfterCommit(acknowledged, statistics.getKeyGroups());
   }
 
   private void recordCompletion(
-      PendingCheckpoint checkpoint, CheckpointSummary summary, long commitMillis) {
-    history.recordCheckpoint(summary, checkpoint.buildPhases(getDeployment().workers()));
-    long intervalMillis = getDeployment().intervalMillis();
+      CheckpointStatistics statistics, CheckpointSummary summary, long commitMillis, boolean isPartial) {
+    history.recordCheckpoint(summary, statistics.buildPhases());
+    if (!isPartial) {
+      history.recordFullCheckpoint(summary.durationMs());
+    }
     if (BlobStores.isRemote(tables.getPackRoot())) {
-      history
-          .getPackPolicy()
-          .recordCheckpoint(
-              summary.durationMs(), commitMillis, intervalMillis, environment.getMonotonicMillis());
+      history.getPackPolicy().recordCheckpoint(summary.durationMs(), commitMillis, intervalMillis, getNowMillis());
     }
     if (summary.durationMs() > Math.max(MIN_SLOW_MILLIS, intervalMillis)) {
       LOGGER.info(
           "Checkpoint {} of stream job {} took {} ms, of which the commit took {} ms; {}",
-          checkpoint.getId(),
+          summary.checkpointId(),
           job,
           summary.durationMs(),
           commitMillis,
-          checkpoint.describeSlowestTask());
+          statistics.describeSlowestTask());
     }
   }
 
-  /** Ends the epoch and returns true if its rewrites have committed or stalled. */
-  private boolean finishRewrites() {
-    StateRewrites rewrites = getDeployment().rewrites();
-    if (!rewrites.getResults().isEmpty()) {
+  /** Right after a commit, a restart repeats the least work. */
+  private void continueAfterCommit(
+      List<RunningDeployment> acknowledged, List<StreamReport.KeyGroupCheckpointed> keyGroups) {
+    List<StreamOutput> outputs =
+        acknowledged.stream().flatMap(deployment -> deployment.listCommittingOutputs().stream()).toList();
+    outputs.forEach(output -> history.recordOutputCheckpoint(output.getId()));
+    Map<RunningDeployment, PendingCheckpoint> committed = new LinkedHashMap<>();
+    acknowledged.forEach(deployment -> committed.put(deployment, deployment.finishCheckpoint()));
+    committed.values().stream()
+        .flatMap(checkpoint -> checkpoint.getSources().stream())
+        .mapToLong(StreamReport.SourceCheckpointed::recordMillis)
+        .filter(millis -> millis >= 0)
+        .max()
+        .ifPresent(millis -> history.getRetentionClock().recordKafkaTime(millis, getNowMillis()));
+    workerHealth.recordCheckpoints(committed, deployments, getNowMillis());
+    Set<String> resizedIds = history.getSmallOutputs().recordCheckpoint(log.getLocalSnapshot(), outputs, keyGroups);
+    failFutureOutputs(outputs);
+    if (state != State.RUNNING) {
+      return;
+    }
+    resumeFailedJoins();
+    if (needsNewEpoch()) {
       endEpoch();
+      return;
+    }
+    if (deployments.hasChanges()) {
+      deployments.applyChanges(getNowMillis());
+    }
+    long compactionCount = deployments.list(deployment -> deployment.getPlan().compactions().isRunning()).size();
+
+    // The order rotates, so that each deployment gets its turn to compact.
+    List<RunningDeployment> ordered = new ArrayList<>(acknowledged);
+    Collections.rotate(ordered, Long.hashCode(checkpointLog.getNextCheckpointId() * 0x9E3779B97F4A7C15L));
+    for (RunningDeployment deployment : ordered) {
+      Deployment plan = deployment.getPlan();
+      PendingCheckpoint checkpoint = requireNonNull(committed.get(deployment));
+      if (deployments.find(plan.id()) == null) {
+        continue;
+      }
+      if (deployment.isOutdated()
+          || checkpoint.hasRewrites()
+          || (!plan.hasRewrites() && !Collections.disjoint(resizedIds, plan.group().getIds()))
+          || plan.needsRestart(log.getLocalSnapshot())) {
+        deployments.stopDeployment(deployment);
+      } else if (!abortStalledRewrites(plan)) {
+        deployments.startPublications(deployment);
+        StreamCommand compaction =
+            plan.compactions().planAfterCommit(checkpoint, compactionCount < plan.workers().size());
+        if (compaction != null) {
+          int workerIndex =
+              Math.floorMod(Long.hashCode(checkpoint.getId() * 0x9E3779B97F4A7C15L) + compactionCount++, plan.workers().size());
+          environment.sendCommand(plan.workers().get(workerIndex), compaction);
+        }
+      }
+    }
+  }
+
+  /** Returns true if all tasks must move, or need other settings. */
+  private boolean needsNewEpoch() {
+    List<NodeAddress> usableWorkers = getUsableWorkers();
+
+    // Only the tasks of a new epoch can use an earlier retention clock.
+    if (!new HashSet<>(usableWorkers).containsAll(deployments.getWorkers())
+        || readRetentionMicros() < retentionMicros) {
       return true;
     }
-    long nowMillis = environment.getMonotonicMillis();
+
+    // The other causes can wait until no deployment would lose a long checkpoint.
+    int maxWorkerCount =
+        deployments.getAll().stream().mapToInt(deployment -> deployment.getPlan().maxWorkerCount()).max().orElse(0);
+    return deployments.getAll().stream()
+            .allMatch(deployment -> deployment.isIdle() && !deployment.getPlan().hasRewrites())
+        && (Math.min(maxWorkerCount, usableWorkers.size()) > deployments.getWorkers().size()
+            || (checkpointLog.getWorkerPackPrefix() != null) != PackPolicy.needsWorkerPacks(log.getLocalSnapshot()));
+  }
+
+  /** Ends the epoch and returns true if the rewrites of {@code plan} have stalled. */
+  private boolean abortStalledRewrites(Deployment plan) {
     List<NodeAddress> stalledWorkers =
-        rewrites.findStalledWorkerIndexes(nowMillis).stream()
-            .map(getDeployment().workers()::get)
-            .toList();
+        plan.rewrites().findStalledWorkerIndexes(getNowMillis()).stream().map(plan.workers()::get).toList();
     if (stalledWorkers.isEmpty()) {
       return false;
     }
-    stalledWorkers.forEach(worker -> history.excludeWorker(worker, nowMillis));
+    stalledWorkers.forEach(worker -> history.excludeWorker(worker, getNowMillis()));
     abortEpoch("the rewrite of a view's state has stalled on workers " + stalledWorkers);
     return true;
   }
 
-  /** Ends the epoch and returns true if {@link FailedJoins} resumes an output. */
-  private boolean resumeFailedJoins() {
+  private void resumeFailedJoins() {
     FutureClocks clocks = readFutureClocks();
-    if (FailedJoins.listResumableOutputs(log.getLocalSnapshot(), job.jobId(), clocks).isEmpty()
-        || !history.tryRecordResume(environment.getMonotonicMillis())) {
-      return false;
+    if (!FailedJoins.listResumableOutputs(log.getLocalSnapshot(), job.jobId(), clocks).isEmpty()
+        && history.tryRecordResume(getNowMillis())) {
+      checkpointLog.resumeFailedJoins(clocks);
     }
-    checkpointLog.resumeFailedJoins(clocks);
-    stop();
-    return true;
+  }
+
+  /** Rethrows a failure that names no output. */
+  private void handleOutputFailure(RuntimeException failure) {
+    restartTasks(
+        switch (failure) {
+          case OutputFailedException e -> failures.handleFailure(e);
+          case TableCommitException e -> failures.handleFailure(e);
+          default -> throw failure;
+        });
+  }
+
+  /** Restarts the deployments of the failed outputs, or the job if no other one would remain. */
+  private void restartTasks(EpochFailures.Restart restart) {
+    if (state == State.ENDING) {
+      return;
+    }
+    if (restart.outputIds().isEmpty()
+        || deployments.getAll().stream()
+            .noneMatch(deployment -> Collections.disjoint(deployment.getPlan().group().getIds(), restart.outputIds()))) {
+      abortEpoch(restart.error());
+      return;
+    }
+    LOGGER.warn("Outputs {} of stream job {} stop or restart: {}", restart.outputIds(), job, restart.error());
+    failures.logFailures(checkpointLog, false);
+    Duration delay = history.recordRestart(restart.outputIds(), restart.error());
+    deployments.restartOutputs(restart.outputIds(), getNowMillis() + delay.toMillis());
+    requestTimer();
   }
 
   private void abortEpoch(String error) {
     LOGGER.warn("Stream job {} restarts from its last completed checkpoint: {}", job, error);
     history.recordFailure(error);
-    if (pending != null) {
+    List<RunningDeployment> aborted = deployments.list(deployment -> !deployment.isIdle());
+    if (!aborted.isEmpty()) {
+      CheckpointStatistics statistics = new CheckpointStatistics(checkpointLog.getNextCheckpointId(), aborted);
       history.recordCheckpoint(
-          pending.buildSummary(environment.getEpochMillis(), error),
-          pending.buildPhases(getDeployment().workers()));
+          statistics.buildSummary(environment.getEpochMillis(), getNowMillis(), error), statistics.buildPhases());
     }
     endEpoch();
   }
 
   private void endEpoch() {
-    stopTasks();
-    transitionTo(State.ENDING, environment.getMonotonicMillis());
+    deployments.stopAll();
+    transitionTo(State.ENDING, getNowMillis());
   }
 
   private void stop() {
-    stopTasks();
+    deployments.stopAll();
     transitionTo(State.STOPPED, Long.MAX_VALUE);
-  }
-
-  private void stopTasks() {
-    if (deployment != null) {
-      deployment
-          .workers()
-          .forEach(worker -> environment.sendCommand(worker, new StreamCommand.Stop(job, false)));
-      deployment.close();
-    }
-    deployment = null;
-    pending = null;
   }
 
   private void transitionTo(State nextState, long nextDeadlineMillis) {
@@ -565,17 +658,11 @@ public final class CheckpointCoordinator {
 
   private List<NodeAddress> getUsableWorkers() {
     return history.filterUsableWorkers(
-        environment.getLiveWorkers().stream()
-            .filter(worker -> !environment.isDraining(worker))
-            .toList(),
-        environment.getMonotonicMillis());
+        environment.getLiveWorkers().stream().filter(worker -> !environment.isDraining(worker)).toList(),
+        getNowMillis());
   }
 
-  private boolean isDeployed() {
-    return state == State.RUNNING || state == State.CHECKPOINTING;
-  }
-
-  private Deployment getDeployment() {
-    return requireNonNull(deployment);
+  private long getNowMillis() {
+    return environment.getMonotonicMillis();
   }
 }

@@ -1,5 +1,8 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.OutputCounters;
+import java.util.TreeSet;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -59,30 +62,14 @@ import org.jspecify.annotations.Nullable;
  * coordinator changes nothing. Every method blocks. Not thread-safe.
  */
 final class CheckpointLog {
-  /** A table expires its old snapshots with every tenth commit of this epoch. */
-  private static final int EXPIRY_COMMIT_INTERVAL = 10;
-
   /** The longest that one statement's commit to a sink's table can delay a checkpoint. */
   private static final Duration COMMIT_TICKET_TIMEOUT = Duration.ofSeconds(10);
 
-  /** The job as of its last completed checkpoint. {@code outputs} are running and have offsets. */
-  record EpochStart(
-      Map<String, SourceDefinition> sources,
-      List<StreamOutput> outputs,
-      Map<String, UncommittedRewrite> rewrites,
-      ViewReaders views,
-      TableReaders tableReaders,
-      Publications publications,
-      JobProgress progress,
-      MetadataSnapshot snapshot) {}
+  /** A statement has changed an output of the checkpoint, so nothing was committed. */
+  static final class OutputsChangedException extends RuntimeException {}
 
-  /** A finished compaction of the table {@code tableId}. {@code changes} is null if it failed. */
-  record Compaction(String tableId, String directory, @Nullable FileChanges changes) {}
-
-  private record TableUpdate(String outputId, FileChanges changes) {}
-
-  private record Preparation(
-      String baseLocation, PreparedCommit commit, boolean includesCompaction) {}
+  /** The files of a stopped deployment, which the packs up to {@code lastPackId} can have. */
+  private record AbandonedFiles(List<String> directories, long lastPackId) {}
 
   private final MetadataLog log;
   private final CommitQueue commitQueue;
@@ -94,11 +81,15 @@ final class CheckpointLog {
   private boolean hasWorkerPacks;
   private long packCount;
 
-  /** The tables of the running outputs that an erasure has reset. See {@link StoppedReaders}. */
-  private final Set<String> resetTableIds = new HashSet<>();
+  private final List<AbandonedFiles> abandonedFiles = new ArrayList<>();
 
-  /** Those of the packed versions that have lost a conflict, which no listing finds. */
-  private final List<String> abandonedDirectories = new ArrayList<>();
+  /** By output id, the version with which it was last started, or failed to start. */
+  private final Map<String, Long> startedVersions = new HashMap<>();
+
+  private long nextCheckpointId;
+
+  /** The highest retention clock that this epoch has committed. */
+  private long committedMicros;
 
   /** {@code executor} prepares the commits of several tables concurrently. */
   CheckpointLog(MetadataLog log, StreamTables tables, JobLease lease, Executor executor) {
@@ -115,389 +106,262 @@ final class CheckpointLog {
     return hasWorkerPacks ? packPrefix : null;
   }
 
-  /** Skips the ids that earlier epochs can have used, and discards their files. */
-  EpochStart beginEpoch(SmallOutputs smallOutputs) {
-    return log.updateAndGet(transaction -> {
+  /** Returns the id of the job's next checkpoint. */
+  long getNextCheckpointId() {
+    return nextCheckpointId;
+  }
+
+  /** Skips the ids that earlier epochs can have used, and discards their packs. */
+  JobProgress beginEpoch() {
+    JobProgress started = log.updateAndGet(transaction -> {
       lease.verify(transaction);
       MetadataSnapshot snapshot = transaction.getSnapshot();
       JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
-      List<StreamOutput> outputs =
-          new ArrayList<>(StreamCatalog.listOutputs(snapshot, lease.jobId()));
-      outputs.forEach(
-          output -> StreamCatalog.discardUncommittedFiles(transaction, output.spec(), previous));
+      for (StreamOutput output : StreamCatalog.listOutputs(snapshot, lease.jobId())) {
+        if (transaction.get(OutputCounters.KEYSPACE, output.getId()).isEmpty()) {
+          // The read makes a concurrent drop a conflict.
+          var _ = transaction.get(StreamCatalog.OUTPUTS, output.getId());
+          transaction.put(
+              OutputCounters.KEYSPACE,
+              output.getId(),
+              OutputCounters.getCounters(snapshot, output.getId(), previous));
+        }
+      }
+      StreamCatalog.discardUncommittedPacks(transaction, lease.jobId());
       JobProgress progress =
           new JobProgress(
               previous.nextCheckpointId() + JobProgress.UNCOMMITTED_CHECKPOINT_COUNT,
-              previous.nextCompactionId() + 1,
+              previous.nextCompactionId(),
               previous.nowMicros(),
               previous.lastCheckpoint());
       transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
-      Publications publications = new Publications(snapshot, outputs);
-      outputs.removeIf(output -> !output.isRunning() || publications.isSuspended(output));
-      Set<String> resetIds = new HashSet<>();
-      resetTableIds.clear();
-      for (StreamOutput output : outputs) {
-        if (StoppedReaders.isReset(snapshot, output)) {
-          resetIds.add(output.getId());
-          resetTableIds.addAll(output.listMaintainedTableIds());
-        }
-      }
-      // A reset view retracts no row, so its readers scan the difference in the next epoch.
-      outputs.removeIf(
-          output -> !Collections.disjoint(output.spec().plan().listViewIds(), resetIds));
-      outputs.replaceAll(smallOutputs::resizeOutput);
       hasWorkerPacks = PackPolicy.needsWorkerPacks(snapshot);
       if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
         transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
       }
-      ViewReaders views = new ViewReaders(snapshot, tables, outputs);
-      TableReaders tableReaders = new TableReaders(snapshot, tables, outputs);
-      Map<String, UncommittedRewrite> rewrites =
-          StateRewrites.planRewrites(
-              snapshot,
-              outputs,
-              output ->
-                  views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output),
-              progress.nextCheckpointId());
-      Set<String> runningIds =
-          outputs.stream().map(StreamOutput::getId).collect(Collectors.toSet());
-      views.detachReaders(
-          transaction,
-          lease.jobId(),
-          Sets.difference(runningIds, rewrites.keySet()),
-          rewrites.keySet());
-      rewrites.forEach(
-          (outputId, rewrite) -> transaction.put(StreamCatalog.REWRITES, outputId, rewrite));
-      return new EpochStart(
-          Maps.toMap(
-              outputs.stream().flatMap(output -> output.spec().sourceIds().stream()).toList(),
-              sourceId -> snapshot.get(StreamCatalog.SOURCES, sourceId).orElseThrow()),
-          List.copyOf(outputs),
-          rewrites,
-          views,
-          tableReaders,
-          publications,
-          progress,
-          snapshot);
+      return progress;
+    });
+    nextCheckpointId = started.nextCheckpointId();
+    return started;
+  }
+
+  /** Logs the start of the groups that {@code selector} finds in the current log. */
+  List<DeploymentStart> startGroups(
+      Function<MetadataSnapshot, List<OutputGroup>> selector, SmallOutputs smallOutputs) {
+    return log.updateAndGet(transaction -> {
+      lease.verify(transaction);
+      JobProgress progress = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
+      List<DeploymentStart> starts = new ArrayList<>();
+      for (OutputGroup group : selector.apply(transaction.getSnapshot())) {
+        startedVersions.putAll(group.versions());
+        starts.add(DeploymentStart.stageStart(transaction, group, progress, tables, smallOutputs));
+      }
+      return starts;
     });
   }
 
-  /** Starts the next epoch, with the outputs that {@link FailedJoins} can resume. */
+  /** Makes the next commits discard the files that their packs can have for {@code stopped}. */
+  void recordStop(RunningDeployment stopped) {
+    if (hasWorkerPacks) {
+      long lastId = stopped.getInterval().checkpointId();
+      List<String> directories = new ArrayList<>();
+      for (StreamOutput output : stopped.getPlan().outputs()) {
+        // The last commit has omitted a stale output.
+        boolean hasTwoIntervals = !stopped.isIdle() || stopped.hasOmitted(output.getId());
+        for (long id = hasTwoIntervals ? lastId - 1 : lastId; id <= lastId; id++) {
+          directories.addAll(output.spec().listCheckpointDirectories(id));
+        }
+      }
+      abandonedFiles.add(new AbandonedFiles(directories, stopped.getInterval().packId()));
+    }
+  }
+
+  /** Resumes the outputs that {@link FailedJoins} can resume. */
   void resumeFailedJoins(FutureClocks clocks) {
     log.update(transaction -> {
-      lease.advanceEpoch(transaction);
+      lease.verify(transaction);
       FailedJoins.resumeOutputs(transaction, lease.jobId(), clocks);
     });
   }
 
-  /** Starts the next epoch, without the outputs whose ids are the keys of {@code outputErrors}. */
-  void endEpoch(Map<String, String> outputErrors, Map<String, JoinedVersions> failedJoins) {
+  /**
+   * Fails the outputs whose ids are the keys of {@code outputErrors}, unless a statement has changed
+   * them since their start.
+   */
+  void failOutputs(
+      Map<String, String> outputErrors, Map<String, JoinedVersions> failedJoins, boolean endsEpoch) {
     log.update(transaction -> {
-      lease.advanceEpoch(transaction);
-      failedJoins.forEach(
-          (outputId, versions) -> transaction.put(StreamCatalog.FAILED_JOINS, outputId, versions));
-      outputErrors.forEach((outputId, error) ->
+      lease.verify(transaction);
+      if (endsEpoch) {
+        lease.advanceEpoch(transaction);
+      }
+      outputErrors.forEach((outputId, error) -> {
+        StreamOutput output = transaction.get(StreamCatalog.OUTPUTS, outputId).orElse(null);
+        if (output != null
+            && OutputGroup.getVersion(transaction.getSnapshot(), outputId)
+                == startedVersions.getOrDefault(outputId, 0L)) {
           transaction.put(
-              StreamCatalog.OUTPUTS,
-              outputId,
-              transaction
-                  .get(StreamCatalog.OUTPUTS, outputId)
-                  .orElseThrow()
-                  .withStatus(StreamOutput.Status.FAILED, error)));
-      outputErrors.forEach(
-          (outputId, error) -> Watermarks.recordFailure(transaction, outputId, error));
+              StreamCatalog.OUTPUTS, outputId, output.withStatus(StreamOutput.Status.FAILED, error));
+          Watermarks.recordFailure(transaction, outputId, error);
+          if (failedJoins.containsKey(outputId)) {
+            transaction.put(StreamCatalog.FAILED_JOINS, outputId, failedJoins.get(outputId));
+          }
+        }
+      });
     });
   }
 
   /**
    * The commit point: one entry with the offsets, the state manifests and the metadata of every
-   * changed table. If this throws, the outcome may be unknown, and the epoch must end.
+   * changed table of {@code deployments}. An exception that names an output, and {@link
+   * OutputsChangedException}, have committed nothing. After any other, the outcome may be unknown,
+   * and the epoch must end.
+   *
+   * @param isPartial whether other deployments can have files in the workers' packs
    */
   void commitCheckpoint(
-      Deployment deployment,
-      PendingCheckpoint checkpoint,
+      List<RunningDeployment> deployments,
+      boolean isPartial,
       boolean needsMetadataPack,
+      CheckpointStatistics statistics,
       Supplier<CheckpointSummary> summary) {
     boolean isPacked = hasWorkerPacks || needsMetadataPack;
-    List<StreamOutput> outputs = deployment.listCommittingOutputs();
-    Compaction compaction = deployment.compactions().getFinishedCompaction();
+    long checkpointId = nextCheckpointId;
+    List<PendingCheckpoint> checkpoints =
+        deployments.stream().map(RunningDeployment::getCheckpoint).toList();
 
     // A view can write state without a row, so the check of its table's files does not cover this.
     tables.checkFilesVisible(
-        checkpoint.getKeyGroups().stream()
+        checkpoints.stream()
+            .flatMap(checkpoint -> checkpoint.getKeyGroups().stream())
             .flatMap(keyed -> keyed.changes().updatedFiles().stream())
             .map(file -> file.segment().blobLocation())
             .toList());
-    Map<String, TableUpdate> updates = collectTableUpdates(outputs, checkpoint);
-    Map<String, RetractedErrors> retractions = collectRetractions(outputs, checkpoint);
-    updates
-        .entrySet()
-        .removeIf(update ->
-            update.getValue().changes().isEmpty()
-                && !retractions.containsKey(update.getKey())
-                && (compaction == null || !compaction.tableId().equals(update.getKey())));
-    updates.keySet().forEach(tableId -> commitCounts.merge(tableId, 1, Integer::sum));
-    List<StreamOutput> erasingOutputs =
-        ViewErasure.listFulfilledOutputs(log.getLocalSnapshot(), deployment);
-    Set<String> requestedTableIds = new HashSet<>();
-    List<StreamOutput> resetOutputs =
-        outputs.stream().filter(output -> resetTableIds.contains(output.tableId())).toList();
-    for (StreamOutput output : Iterables.concat(erasingOutputs, resetOutputs)) {
-      for (String tableId : ViewErasure.listTableIds(output)) {
-        requestedTableIds.add(tableId);
-        updates.putIfAbsent(tableId, new TableUpdate(output.getId(), FileChanges.NONE));
-      }
-    }
-    Map<String, Preparation> preparations = new ConcurrentHashMap<>();
-    abandonedDirectories.clear();
+    CheckpointTables changedTables = new CheckpointTables(tables, executor, commitCounts);
+    deployments.forEach(deployment -> changedTables.addDeployment(deployment, log.getLocalSnapshot()));
+    changedTables.finishChanges();
+    boolean hasPackedFiles =
+        isPartial
+            || !abandonedFiles.isEmpty()
+            || !changedTables.getTableIds().isEmpty()
+            || checkpoints.stream().anyMatch(PendingCheckpoint::hasWrittenFiles);
+
     commitQueue.updateInOrder(transaction -> {
       lease.verify(transaction);
+      deployments.forEach(deployment -> verifyVersions(transaction, deployment));
+
       // This snapshot is later than every event of the checkpoint, so none that follows a
       // revocation is committed.
-      DependencyChecks.checkOutputs(transaction.getSnapshot(), outputs);
-      Set<String> erasedTableIds =
-          Sets.union(
-              requestedTableIds,
-              ViewErasure.findRewrittenTables(transaction.getSnapshot(), checkpoint));
-      Consumer<StreamTables> swap =
-          writer ->
-              swapTables(
-                  writer,
-                  transaction,
-                  updates,
-                  retractions,
-                  compaction,
-                  erasedTableIds,
-                  preparations);
+      DependencyChecks.checkOutputs(
+          transaction.getSnapshot(),
+          deployments.stream().flatMap(deployment -> deployment.listCommittingOutputs().stream()).toList());
+      Set<String> erasedTableIds = changedTables.findErasedTables(transaction.getSnapshot(), checkpoints);
+      Consumer<StreamTables> swap = writer -> changedTables.swapTables(writer, transaction, erasedTableIds);
       long swapStartNanos = System.nanoTime();
-      if (!isPacked) {
-        swap.accept(tables);
+      if (isPacked) {
+        tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
       } else {
-        tables.preparePacked(packPrefix + checkpoint.getId() + "/m" + packCount++, swap);
+        swap.accept(tables);
       }
-      checkpoint.addMetadataTime(System.nanoTime() - swapStartNanos);
-      if (compaction != null
-          && !requireNonNull(preparations.get(compaction.tableId())).includesCompaction()) {
-        Garbage.addDirectory(transaction, compaction.directory());
+      statistics.addMetadataTime(System.nanoTime() - swapStartNanos);
+      if (isPacked && hasPackedFiles) {
+        writePackGroups(transaction, deployments, changedTables.getTableIds());
       }
-      abandonedDirectories.forEach(directory -> Garbage.addDirectory(transaction, directory));
-      if (isPacked && (!updates.isEmpty() || checkpoint.hasWrittenFiles())) {
-        transaction.put(
-            PackGroup.KEYSPACE,
-            packPrefix + checkpoint.getId(),
-            new PackGroup(List.copyOf(updates.keySet())));
-      }
-      writeOffsets(transaction, checkpoint);
-      Watermarks.writeWatermarks(transaction, outputs, checkpoint);
-      deployment.views().advanceCursors(transaction, outputs, deployment.rewrites().getOutputIds());
-      deployment
-          .tableReaders()
-          .advanceCursors(
-              transaction, checkpoint.getId(), outputs, deployment.rewrites().getOutputIds());
-      writeState(transaction, checkpoint);
-      for (StreamOutput output : outputs) {
-        if (deployment.rewrites().getOutputIds().contains(output.getId())) {
-          transaction.remove(StreamCatalog.REWRITES, output.getId());
-        }
-      }
-      deployment.publications().writeBatches(transaction, checkpoint);
+
       JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
-      if (previous.nextCheckpointId() != checkpoint.getId()) {
+      if (previous.nextCheckpointId() != checkpointId) {
         throw new IllegalStateException(
             "job %s expects checkpoint %d, not %d"
-                .formatted(lease.jobId(), previous.nextCheckpointId(), checkpoint.getId()));
+                .formatted(lease.jobId(), previous.nextCheckpointId(), checkpointId));
       }
+      deployments.forEach(deployment -> writeProgress(transaction, deployment));
       transaction.put(
           StreamCatalog.PROGRESS,
           lease.jobId(),
           new JobProgress(
-              checkpoint.getId() + 1,
-              previous.nextCompactionId() + (compaction == null ? 0 : 1),
-              checkpoint.getNextInterval().nowMicros(),
+              checkpointId + 1,
+              previous.nextCompactionId(),
+              Math.max(
+                  committedMicros,
+                  checkpoints.stream().mapToLong(checkpoint -> checkpoint.getNextInterval().nowMicros()).max().orElseThrow()),
               summary.get()));
-      if (ViewErasure.finishRequests(transaction, erasingOutputs) || !resetOutputs.isEmpty()) {
-        lease.advanceEpoch(transaction);
-      }
-      // A reader can have stopped since the statement of the erasure.
-      for (String tableId : erasedTableIds) {
-        StreamCatalog.readRelationById(transaction, tableId)
-            .ifPresent(table -> StoppedReaders.resetReaders(transaction, table));
-      }
+      changedTables.finishErasures(transaction, erasedTableIds);
     });
+    checkpoints.forEach(
+        checkpoint -> committedMicros = Math.max(committedMicros, checkpoint.getNextInterval().nowMicros()));
+    abandonedFiles.removeIf(files -> files.lastPackId() <= checkpointId);
+    nextCheckpointId++;
   }
 
-  /** Returns the changes by table id. Several sinks can append to one table. */
-  private static Map<String, TableUpdate> collectTableUpdates(
-      List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
-    Map<String, StreamOutput> outputsById =
-        outputs.stream().collect(Collectors.toMap(StreamOutput::getId, output -> output));
-    Map<String, TableUpdate> updates = new TreeMap<>();
-    for (StreamReport.AppendedFiles files : checkpoint.getAppends()) {
-      addChanges(
-          updates,
-          requireNonNull(outputsById.get(files.outputId())),
-          FileChanges.ofAppend(files.dataFiles()),
-          FileChanges.ofAppend(files.errorFiles()));
-    }
-    for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
-      addChanges(
-          updates,
-          requireNonNull(outputsById.get(keyed.task().outputId())),
-          keyed.changes().dataChanges(),
-          keyed.changes().errorChanges());
-    }
-    return updates;
+  /** Makes {@code transaction} conditional on the entries of the members that are not stale. */
+  private static void verifyVersions(MetadataTransaction transaction, RunningDeployment deployment) {
+    deployment
+        .getPlan()
+        .group()
+        .versions()
+        .forEach((outputId, version) -> {
+          var _ = transaction.get(StreamCatalog.OUTPUTS, outputId);
+          if (!deployment.getStaleIds().contains(outputId)
+              && OutputGroup.getVersion(transaction.getSnapshot(), outputId) != version) {
+            throw new OutputsChangedException();
+          }
+        });
   }
 
-  /** Returns the retracted errors by table id. */
-  private static Map<String, RetractedErrors> collectRetractions(
-      List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
-    Map<String, StreamOutput> outputsById = Maps.uniqueIndex(outputs, StreamOutput::getId);
-    Map<String, RetractedErrors> retractions = new HashMap<>();
-    for (StreamReport.AppendedFiles files : checkpoint.getAppends()) {
-      if (!files.retractedErrorFiles().isEmpty()) {
-        StreamOutput output = requireNonNull(outputsById.get(files.outputId()));
-        retractions
-            .computeIfAbsent(
-                output.errorTableId(), _ -> new RetractedErrors(output.spec(), checkpoint.getId()))
-            .addFiles(files.retractedErrorFiles());
+  /** A deployment that lags has files in earlier packs too. */
+  private void writePackGroups(
+      MetadataTransaction transaction, List<RunningDeployment> deployments, Set<String> tableIds) {
+    Set<Long> packIds = new TreeSet<>(Set.of(nextCheckpointId));
+    if (hasWorkerPacks) {
+      deployments.forEach(deployment -> packIds.add(deployment.getPackId()));
+    }
+    for (long packId : packIds) {
+      Set<String> allIds = new TreeSet<>(tableIds);
+      transaction
+          .getSnapshot()
+          .get(PackGroup.KEYSPACE, packPrefix + packId)
+          .ifPresent(group -> allIds.addAll(group.tableIds()));
+      transaction.put(PackGroup.KEYSPACE, packPrefix + packId, new PackGroup(List.copyOf(allIds)));
+    }
+    for (AbandonedFiles files : abandonedFiles) {
+      new Garbage(List.of(), files.directories(), List.of()).addTo(transaction);
+    }
+  }
+
+  private void writeProgress(MetadataTransaction transaction, RunningDeployment deployment) {
+    Deployment plan = deployment.getPlan();
+    PendingCheckpoint checkpoint = deployment.getCheckpoint();
+    List<StreamOutput> outputs = deployment.listCommittingOutputs();
+    Set<String> rewritingIds = plan.rewrites().getOutputIds();
+    writeOffsets(transaction, checkpoint);
+    Watermarks.writeWatermarks(transaction, outputs, checkpoint);
+    ViewReaders.detachStaleReaders(transaction, deployment.getStaleIds(), outputs);
+    plan.views().advanceCursors(transaction, outputs, rewritingIds);
+    plan.tableReaders().advanceCursors(transaction, checkpoint.getId(), outputs, rewritingIds);
+    writeState(transaction, checkpoint);
+    plan.publications().writeBatches(transaction, checkpoint, deployment.getStaleIds());
+    for (StreamOutput output : plan.outputs()) {
+      if (deployment.getStaleIds().contains(output.getId())) {
+        continue;
       }
-    }
-    return retractions;
-  }
-
-  private static void addChanges(
-      Map<String, TableUpdate> updates,
-      StreamOutput output,
-      FileChanges dataChanges,
-      FileChanges errorChanges) {
-    Map<String, FileChanges> changesByTable =
-        output.spec().topic() == null
-            ? Map.of(output.tableId(), dataChanges, output.errorTableId(), errorChanges)
-            : Map.of(output.errorTableId(), errorChanges);
-    changesByTable.forEach((tableId, changes) ->
-        updates.merge(
-            tableId,
-            new TableUpdate(output.getId(), changes),
-            (first, _) ->
-                new TableUpdate(
-                    first.changes().isEmpty() ? output.getId() : first.outputId(),
-                    first.changes().combineWith(changes))));
-  }
-
-  /**
-   * After a conflict, prepares again only the tables whose metadata another writer has replaced.
-   */
-  private void swapTables(
-      StreamTables writer,
-      MetadataTransaction transaction,
-      Map<String, TableUpdate> updates,
-      Map<String, RetractedErrors> retractions,
-      @Nullable Compaction compaction,
-      Set<String> erasedTableIds,
-      Map<String, Preparation> preparations) {
-    List<Relation> relations = new ArrayList<>();
-    Map<CompletableFuture<?>, String> outputIdsByPreparation = new LinkedHashMap<>();
-    updates.forEach((tableId, update) -> {
-      Relation relation =
-          StreamCatalog.readRelationById(transaction, tableId)
-              .orElseThrow(() ->
-                  new OutputFailedException(update.outputId(), "the target table was dropped"));
-      relations.add(relation);
-      String baseLocation = requireNonNull(relation.metadataLocation());
-      Preparation previous = preparations.get(tableId);
-      FileChanges compacted =
-          compaction != null
-                  && compaction.tableId().equals(tableId)
-                  && !WriteIntent.isRewriting(transaction, tableId)
-              ? compaction.changes()
-              : null;
-      if (previous == null
-          || !previous.baseLocation().equals(baseLocation)
-          || (previous.includesCompaction() && compacted == null)) {
-        if (previous != null) {
-          abandonVersion(previous);
-        }
-        boolean expiresSnapshots =
-            commitCounts.getOrDefault(tableId, 0) % EXPIRY_COMMIT_INTERVAL == 0;
-        outputIdsByPreparation.put(
-            CompletableFuture.runAsync(
-                () -> {
-                  String location =
-                      resetTableIds.contains(tableId) && erasedTableIds.contains(tableId)
-                          ? writer.prepareTruncation(baseLocation)
-                          : baseLocation;
-                  RetractedErrors errors = retractions.get(tableId);
-                  FileChanges changes =
-                      errors == null
-                          ? update.changes()
-                          : errors.applyTo(tables, location, update.changes());
-                  Preparation prepared =
-                      prepareTable(writer, location, changes, compacted, expiresSnapshots);
-                  preparations.put(
-                      tableId,
-                      erasedTableIds.contains(tableId)
-                          ? addErasure(writer, baseLocation, prepared)
-                          : prepared);
-                },
-                executor),
-            update.outputId());
+      OutputCounters previous = transaction.get(OutputCounters.KEYSPACE, output.getId()).orElseThrow();
+      if (previous.nextCheckpointId() != checkpoint.getId()) {
+        throw new IllegalStateException(
+            "output %s expects checkpoint %d, not %d"
+                .formatted(output.getId(), previous.nextCheckpointId(), checkpoint.getId()));
       }
-    });
-    outputIdsByPreparation.forEach((preparation, outputId) -> {
-      try {
-        preparation.join();
-      } catch (CompletionException e) {
-        throw new TableCommitException(outputId, QueryException.from(e));
+      boolean isRewriting = rewritingIds.contains(output.getId());
+      if (isRewriting && checkpoint.hasRewrites()) {
+        transaction.remove(StreamCatalog.REWRITES, output.getId());
       }
-    });
-    List<String> unreferencedFiles = new ArrayList<>();
-    for (Relation relation : relations) {
-      PreparedCommit commit = requireNonNull(preparations.get(relation.id())).commit();
-      Relations.putRelation(transaction, relation.withMetadataLocation(commit.metadataLocation()));
-      unreferencedFiles.addAll(commit.unreferencedFiles());
-      // No listing finds a packed version, so it would be unpacked before its deletion.
-      String baseLocation = requireNonNull(relation.metadataLocation());
-      if (FilePack.isMember(baseLocation) && !baseLocation.equals(commit.metadataLocation())) {
-        unreferencedFiles.add(baseLocation);
-      }
+      transaction.put(
+          OutputCounters.KEYSPACE,
+          output.getId(),
+          new OutputCounters(
+              checkpoint.getId() + 1,
+              plan.compactions().getNextCompactionId(),
+              isRewriting && !checkpoint.hasRewrites() ? previous.lastCommitId() : Long.valueOf(nextCheckpointId)));
     }
-    retractions.values().forEach(errors -> unreferencedFiles.addAll(errors.listObsoletePaths()));
-    Garbage.addFiles(transaction, unreferencedFiles);
-  }
-
-  private void abandonVersion(Preparation preparation) {
-    String location = preparation.commit().metadataLocation();
-    if (FilePack.isMember(location) && !location.equals(preparation.baseLocation())) {
-      abandonedDirectories.add(location.substring(0, location.lastIndexOf('/')));
-    }
-  }
-
-  /** Omits the compaction if a statement or {@code changes} has changed one of its input files. */
-  private Preparation prepareTable(
-      StreamTables writer,
-      String baseLocation,
-      FileChanges changes,
-      @Nullable FileChanges compacted,
-      boolean expiresSnapshots) {
-    if (compacted != null
-        && Collections.disjoint(Set.copyOf(compacted.removedFiles()), changes.removedFiles())
-        && tables.containsWholeFiles(baseLocation, compacted.removedFiles())) {
-      return new Preparation(
-          baseLocation, writer.prepareCompaction(baseLocation, changes, compacted), true);
-    }
-    return new Preparation(
-        baseLocation,
-        changes.isEmpty()
-            ? new PreparedCommit(baseLocation, List.of())
-            : writer.prepareCommit(baseLocation, changes, expiresSnapshots),
-        false);
-  }
-
-  private static Preparation addErasure(
-      StreamTables writer, String baseLocation, Preparation prepared) {
-    return new Preparation(
-        baseLocation, writer.prepareErasure(prepared.commit()), prepared.includesCompaction());
   }
 
   private static void writeOffsets(MetadataTransaction transaction, PendingCheckpoint checkpoint) {

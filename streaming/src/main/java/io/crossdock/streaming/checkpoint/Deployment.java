@@ -1,5 +1,12 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.catalog.ResourceGroup;
+import io.crossdock.plan.CpuShare;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.protocol.stream.DeploymentId;
+import java.util.LinkedHashMap;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -34,17 +41,20 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of an epoch whose tasks have been deployed.
+ * What one group of outputs runs, and where.
  *
- * @param maxWorkerCount the most workers that the job can use
  * @param keyGroupWorkers the index in {@code workers} of each key group
+ * @param cpuShares by the name of each owner
  */
 record Deployment(
+    DeploymentId id,
+    OutputGroup group,
     List<StreamOutput> outputs,
+    Set<String> resetTableIds,
     List<NodeAddress> workers,
     int maxWorkerCount,
     Map<KeyGroupId, Integer> keyGroupWorkers,
-    long intervalMillis,
+    Map<String, CpuShare> cpuShares,
     JoinedTableTracker joinedTables,
     CompactionScheduler compactions,
     StateRewrites rewrites,
@@ -52,79 +62,92 @@ record Deployment(
     TableReaders tableReaders,
     Publications publications)
     implements AutoCloseable {
-  /** Places the tasks of an epoch, and pins the table versions that they read. */
+  /**
+   * Places the tasks that scan, and pins the table versions that they read.
+   *
+   * @param keyedWorkers the worker index of each key group of the stages with state
+   */
   static Deployment create(
-      JobEpoch job,
-      CheckpointLog.EpochStart epochStart,
-      List<NodeAddress> usableWorkers,
+      DeploymentId id,
+      DeploymentStart start,
+      List<NodeAddress> workers,
+      Map<KeyGroupId, Integer> keyedWorkers,
       MetadataLog log,
       StreamTables tables,
-      JobHistory history,
       long nowMillis) {
-    List<StreamOutput> outputs = epochStart.outputs();
-    DependencyChecks.checkOutputs(epochStart.snapshot(), outputs);
-    int maxWorkerCount =
-        Math.max(
-            epochStart.sources().values().stream()
-                .mapToInt(StreamOptions::getParallelism)
-                .max()
-                .orElse(1),
-            outputs.stream().mapToInt(output -> output.spec().keyGroupCount()).max().orElse(0));
-    List<NodeAddress> workers = Placement.selectWorkers(job.jobId(), usableWorkers, maxWorkerCount);
-    Map<KeyGroupId, Integer> keyGroupWorkers =
-        history.assignTasks(outputs.stream().map(StreamOutput::spec).toList(), workers);
-    keyGroupWorkers.putAll(epochStart.views().assignTasks(workers.size()));
-    keyGroupWorkers.putAll(epochStart.tableReaders().assignTasks(workers.size()));
-    long intervalMillis =
-        StreamJobs.getCheckpointInterval(epochStart.snapshot(), job.jobId()).toMillis();
+    List<StreamOutput> outputs = start.outputs();
+    DependencyChecks.checkOutputs(start.snapshot(), outputs);
+    Map<KeyGroupId, Integer> keyGroupWorkers = new LinkedHashMap<>(keyedWorkers);
+    keyGroupWorkers.putAll(start.views().assignTasks(workers.size()));
+    keyGroupWorkers.putAll(start.tableReaders().assignTasks(workers.size()));
     Deployment deployment =
         new Deployment(
+            id,
+            start.group(),
             outputs,
+            start.resetTableIds(),
             workers,
-            maxWorkerCount,
+            start.getMaxWorkerCount(),
             keyGroupWorkers,
-            intervalMillis,
+            resolveCpuShares(start.snapshot(), outputs),
             new JoinedTableTracker(
                 log,
                 tables,
                 outputs.stream()
-                    .filter(output -> !epochStart.rewrites().containsKey(output.getId()))
+                    .filter(output -> !start.rewrites().containsKey(output.getId()))
                     .toList()),
-            new CompactionScheduler(log, tables, job, epochStart),
-            new StateRewrites(epochStart.rewrites(), keyGroupWorkers, nowMillis),
-            epochStart.views(),
-            epochStart.tableReaders(),
-            epochStart.publications());
-    epochStart.views().pinVersions();
+            new CompactionScheduler(log, tables, id, start),
+            new StateRewrites(start.rewrites(), keyGroupWorkers, nowMillis),
+            start.views(),
+            start.tableReaders(),
+            start.publications());
+    start.views().pinVersions();
     return deployment;
   }
 
-  CheckpointInterval buildInterval(
-      MetadataLog log, long checkpointId, long retentionMicros, long confirmedMicros) {
+  private static Map<String, CpuShare> resolveCpuShares(MetadataView view, List<StreamOutput> outputs) {
+    return Maps.toMap(
+        outputs.stream().map(StreamOutput::ownerName).toList(),
+        ownerName -> ResourceGroup.resolveGroup(view, ownerName).getCpuShare());
+  }
+
+  /** Returns true if an interval binds the current versions of tables. */
+  boolean readsTables() {
+    return joinedTables.hasTables() || tableReaders.hasTables();
+  }
+
+  /** Reads the local log, which the caller first brings up to date if {@link #readsTables}. */
+  CheckpointInterval buildInterval(MetadataLog log, long checkpointId, IntervalSettings settings) {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     return new CheckpointInterval(
         checkpointId,
-        retentionMicros,
-        Watermarks.readClocks(snapshot, outputs, retentionMicros, confirmedMicros),
+        settings.packId(),
+        settings.retentionMicros(),
+        Watermarks.readClocks(snapshot, outputs, settings.retentionMicros(), settings.confirmedMicros()),
         Watermarks.readWatermarks(snapshot, outputs),
         Watermarks.readHighestEventTimes(snapshot, outputs),
         joinedTables.findChangedTables(checkpointId),
         tableReaders.planInterval(log, checkpointId, rewrites.getOutputIds()));
   }
 
-  /** Returns the command of each worker. */
+  /** The values that the intervals of all deployments take from their job. */
+  record IntervalSettings(long packId, long retentionMicros, long confirmedMicros) {}
+
+  /** Returns the part of each worker. */
   List<StreamCommand.Deploy> buildCommands(
-      JobEpoch job,
-      CheckpointLog.EpochStart start,
+      DeploymentStart start,
+      Map<String, Integer> firstReaderIndexes,
       CheckpointInterval interval,
       @Nullable String packPrefix) {
     List<List<StreamCommand.OutputState>> outputStates =
         outputs.stream().map(output -> buildOutputStates(start.snapshot(), output)).toList();
+    Map<String, SourceDefinition> sources = start.getSources();
     return IntStream.range(0, workers.size())
         .mapToObj(index ->
             new StreamCommand.Deploy(
-                job,
-                start.sources(),
+                id,
+                sources,
+                Map.copyOf(Maps.filterKeys(firstReaderIndexes, sources::containsKey)),
                 workers,
                 index,
                 outputStates.stream().map(states -> states.get(index)).toList(),
@@ -141,19 +164,15 @@ record Deployment(
     tableReaders.close();
   }
 
-  /** Returns the outputs whose work a checkpoint would commit now. */
-  List<StreamOutput> listCommittingOutputs() {
-    return rewrites.getResults().isEmpty()
-        ? outputs.stream()
-            .filter(output -> !rewrites.getOutputIds().contains(output.getId()))
-            .toList()
-        : outputs;
+  boolean hasRewrites() {
+    return !rewrites.getOutputIds().isEmpty();
   }
 
-  /** Returns true if the job should leave a worker, or can use more of {@code usableWorkers}. */
-  boolean isOutdated(List<NodeAddress> usableWorkers) {
-    return Math.min(maxWorkerCount, usableWorkers.size()) > workers.size()
-        || !new HashSet<>(usableWorkers).containsAll(workers);
+  /** Returns true if the tasks must be replaced, although no output has changed. */
+  boolean needsRestart(MetadataSnapshot snapshot) {
+    return tableReaders.needsRestart()
+        || publications.needsRestart(snapshot)
+        || (!hasRewrites() && !cpuShares.equals(resolveCpuShares(snapshot, outputs)));
   }
 
   /** Returns what each worker needs to restore {@code output}. */
@@ -202,7 +221,7 @@ record Deployment(
               rewrites.getOutputIds().contains(output.getId()),
               Watermarks.findMillis(snapshot, StreamCatalog.buildSyncTimeKey(output.getId())),
               Watermarks.findMillis(
-                  snapshot, StreamCatalog.buildTombstoneDeadlineKey(output.getId()))));
+                  snapshot, StreamCatalog.buildTombstoneDeadlineKey(output.getId())), requireNonNull(cpuShares.get(output.ownerName()))));
     }
     return states;
   }

@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which failures of one epoch stop an output. Each handler returns the error that ends the
- * epoch. Not thread-safe.
+ * Decides which failures of one epoch stop an output. Each handler returns what must
+ * restart. Not thread-safe.
  */
 final class EpochFailures {
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochFailures.class);
@@ -43,6 +43,13 @@ final class EpochFailures {
    */
   private static final Set<String> RETRYABLE_ERROR_CLASSES = Set.of(RESOURCE_ERROR_CLASS, "XX");
 
+  /**
+   * A failure after which tasks restart.
+   *
+   * @param outputIds those whose deployments restart; none if the whole job must
+   */
+  record Restart(String error, List<String> outputIds) {}
+
   private final JobEpoch job;
   private final MetadataLog log;
   private final StreamTables tables;
@@ -58,25 +65,25 @@ final class EpochFailures {
     this.history = history;
   }
 
-  /** Starts the next epoch, without the failed outputs. */
-  void endEpoch(CheckpointLog checkpointLog) {
+  /** Logs the status of the failed outputs, and can start the next epoch in the same entry. */
+ void logFailures(CheckpointLog checkpointLog, boolean endsEpoch) {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     dataErrors.forEach((outputId, error) ->
         snapshot
             .get(StreamCatalog.OUTPUTS, outputId)
             .ifPresent(
                 output -> outputErrors.put(outputId, tables.storeError(snapshot, output, error))));
-    checkpointLog.endEpoch(outputErrors, failedJoins);
+    checkpointLog.failOutputs(outputErrors, failedJoins, endsEpoch);
+ outputErrors.clear(); dataErrors.clear(); failedJoins.clear();
   }
 
-  String handleFailure(OutputFailedException failure) {
+  Restart handleFailure(OutputFailedException failure) {
     String message = String.valueOf(failure.getMessage());
     outputErrors.put(failure.getOutputId(), message);
-    return message;
-  }
+    return new Restart(message, List.of(failure.getOutputId())); }
 
   /** Returns empty unless one of {@code outputs} has a future clock. */
-  Optional<String> handleFutureClocks(List<StreamOutput> outputs, FutureClocks clocks) {
+  Optional<Restart> handleFutureClocks(List<StreamOutput> outputs, FutureClocks clocks) {
     Map<String, String> errors = new TreeMap<>();
     for (StreamOutput output : outputs) {
       clocks
@@ -87,10 +94,10 @@ final class EpochFailures {
     errors.keySet().forEach(outputId -> failedJoins.put(outputId, JoinedVersions.UNKNOWN));
     return errors.isEmpty()
         ? Optional.empty()
-        : Optional.of("the now() of %d outputs is in the future".formatted(errors.size()));
+        : Optional.of(new Restart("the now() of %d outputs is in the future".formatted(errors.size()), List.copyOf(errors.keySet())));
   }
 
-  String handleFailure(TableCommitException failure) {
+  Restart handleFailure(TableCommitException failure) {
     QueryException error = QueryException.from(failure);
     return handleOutputFailure(
         "the access to a table",
@@ -100,7 +107,7 @@ final class EpochFailures {
   }
 
   /** An outage of a sink's brokers does not restart the job. */
-  Optional<String> handlePublicationFailure(StreamReport.PublicationFailed failure) {
+  Optional<Restart> handlePublicationFailure(StreamReport.PublicationFailed failure) {
 
     SqlState sqlState = classifyTableError(failure.sqlState());
     if (TRANSIENT_ERROR_CLASSES.contains(sqlState.getCode().substring(0, 2))) {
@@ -117,7 +124,7 @@ final class EpochFailures {
             "a publication", List.of(failure.outputId()), sqlState, failure.message()));
   }
 
-  String handleTaskFailure(StreamReport.TaskFailed failure, Deployment deployment, long nowMillis) {
+  Restart handleTaskFailure(StreamReport.TaskFailed failure, Deployment deployment, long nowMillis) {
     NodeAddress worker = deployment.workers().get(failure.workerIndex());
     Long loadId = failure.loadCheckpointId();
     // Another worker may find a missing state file, if this one has not mounted the warehouse.
@@ -154,10 +161,11 @@ final class EpochFailures {
   }
 
   /** Detaches {@code outputIds} unless a restart may resolve the error. */
-  private String handleOutputFailure(
+  private Restart handleOutputFailure(
       String operation, List<String> outputIds, SqlState sqlState, String message) {
     String errorClass = sqlState.getCode().substring(0, 2);
-    if (!TRANSIENT_ERROR_CLASSES.contains(errorClass) && sqlState != SqlState.DISK_FULL) {
+    boolean isOwnFailure = !TRANSIENT_ERROR_CLASSES.contains(errorClass) && sqlState != SqlState.DISK_FULL;
+ if (isOwnFailure) {
       for (String outputId : outputIds) {
         if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
             || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
@@ -179,11 +187,10 @@ final class EpochFailures {
         !outputIds.isEmpty()
             && !TRANSIENT_ERROR_CLASSES.contains(errorClass)
             && !errorClass.equals(RESOURCE_ERROR_CLASS);
-    return "%s failed: %s"
+    return new Restart("%s failed: %s"
         .formatted(
             operation,
             isPrivate
-                ? "SQLSTATE %s in a view or sink of the source".formatted(sqlState.getCode())
-                : message);
+                ? "SQLSTATE %s in a view or sink of the source".formatted(sqlState.getCode()) : message), isOwnFailure ? outputIds : List.of());
   }
 }

@@ -45,7 +45,11 @@ final class JoinedTableTracker implements AutoCloseable {
         outputs.stream().filter(output -> !output.spec().plan().getTableScans().isEmpty()).toList();
   }
 
-  /** Returns all scans of each output that is new or has a changed table. Blocks. */
+  boolean hasTables() {
+    return !joiningOutputs.isEmpty();
+  }
+
+  /** Returns all scans of each output that is new or has a changed table in the local log. Blocks. */
   List<CheckpointInterval.JoinedTable> findChangedTables(long checkpointId) {
     List<CheckpointInterval.JoinedTable> changedTables = new ArrayList<>();
     if (joiningOutputs.isEmpty()) {
@@ -53,7 +57,7 @@ final class JoinedTableTracker implements AutoCloseable {
     }
     Load load = new Load(tables.acquirePin(), new HashMap<>());
     loads.put(checkpointId, load);
-    MetadataSnapshot snapshot = log.readSnapshot();
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
     // The error of a join can quote a row, and can precede the check of the next commit.
     DependencyChecks.checkOutputs(snapshot, joiningOutputs);
     RelationIndex index = new RelationIndex(snapshot);

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import java.util.OptionalInt;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -38,7 +39,7 @@ final class PendingCheckpoint {
 
   private final long id;
   private final CheckpointInterval nextInterval;
-  private final long startMillis;
+  
   private final Map<KeyGroupId, Integer> keyGroupWorkers;
   private final Set<Integer> pendingSources = new TreeSet<>();
   private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers;
@@ -46,30 +47,39 @@ final class PendingCheckpoint {
   private final Set<String> heldOutputIds = new HashSet<>();
   private final List<SourceCheckpointed> sources = new ArrayList<>();
   private final List<KeyGroupCheckpointed> keyGroups = new ArrayList<>();
+  private List<KeyGroupCheckpointed> rewriteResults = List.of();
+  private Set<String> excludedOutputIds = Set.of();
   private @Nullable Acknowledgement lastAcknowledgement;
-  private long triggerDelayMillis;
-  private long acknowledgementMillis;
-  private long metadataNanos;
 
   /** {@code keyGroupWorkers} has the worker index of each key group. */
   PendingCheckpoint(
       long id,
       CheckpointInterval nextInterval,
-      long startMillis,
       int workerCount,
       Map<KeyGroupId, Integer> keyGroupWorkers,
       Set<String> rewritingOutputIds) {
     this.id = id;
     this.keyGroupWorkers = keyGroupWorkers;
     this.nextInterval = nextInterval;
-    this.startMillis = startMillis;
+    
     IntStream.range(0, workerCount).forEach(pendingSources::add);
     pendingKeyGroupWorkers = new HashMap<>(keyGroupWorkers);
     pendingKeyGroupWorkers.keySet().removeIf(key -> rewritingOutputIds.contains(key.outputId()));
   }
 
-  void addRewrites(List<KeyGroupCheckpointed> results) {
-    keyGroups.addAll(results);
+  /** Stops waiting for the key groups of {@code outputIds}, and omits all their results. */
+  void excludeOutputs(Set<String> outputIds) {
+    excludedOutputIds = outputIds;
+    pendingKeyGroupWorkers.keySet().removeIf(task -> outputIds.contains(task.outputId()));
+  }
+
+  /** Sets the results of the deployment's rewrites, which commit with this checkpoint. */
+  void setRewrites(List<KeyGroupCheckpointed> results) {
+    rewriteResults = results;
+  }
+
+  boolean hasRewrites() {
+    return !rewriteResults.isEmpty();
   }
 
   /** Returns false for a duplicate, or an acknowledgement of another checkpoint. */
@@ -125,8 +135,7 @@ final class PendingCheckpoint {
   }
 
   /** Returns the view that changes the most state files, if any does. */
-  Optional<String> findLargestStateChange() {
-    return getKeyGroups().stream()
+  static Optional<String> findLargestStateChange(List<KeyGroupCheckpointed> reports) { return reports.stream()
         .collect(
             Collectors.toMap(
                 keyed -> keyed.task().outputId(),
@@ -145,10 +154,7 @@ final class PendingCheckpoint {
   List<String> listAdvancedOutputIds(MetadataView committed) {
     return getSources().stream()
         .flatMap(source -> source.outputs().stream())
-        .filter(progress ->
-            progress
-                .offsets()
-                .isPast(StreamCatalog.getOffsets(committed, findInput(committed, progress))))
+        .filter(progress -> committed.get(StreamCatalog.OUTPUTS, progress.outputId()).filter(output -> output.spec().sourceIds().contains(progress.sourceId())).isPresent()) .filter(progress -> progress .offsets() .isPast(StreamCatalog.getOffsets(committed, findInput(committed, progress))))
         .map(StreamReport.OutputProgress::outputId)
         .distinct()
         .toList();
@@ -157,7 +163,7 @@ final class PendingCheckpoint {
   /** Returns the lowest watermark that the tasks have reported, by output id. */
   Map<String, Long> getWatermarks() {
     Map<String, Long> watermarks = new HashMap<>();
-    for (SourceCheckpointed source : sources) {
+    for (SourceCheckpointed source : getSources()) {
       source
           .outputs()
           .forEach(progress ->
@@ -190,9 +196,7 @@ final class PendingCheckpoint {
    */
   List<StreamReport.AppendedFiles> getAppends() {
     return Stream.<Acknowledgement>concat(
-            keyGroups.stream().sorted(Comparator.comparingInt(task -> task.appends().size())),
-            sources.stream())
-        .flatMap(task -> task.appends().stream())
+            getKeyGroups().stream().sorted(Comparator.comparingInt(task -> task.appends().size())), sources.stream()) .flatMap(task -> task.appends().stream()).filter(files -> !excludedOutputIds.contains(files.outputId()))
         .toList();
   }
 
@@ -202,11 +206,15 @@ final class PendingCheckpoint {
   }
 
   List<SourceCheckpointed> getSources() {
-    return sources;
+    return excludedOutputIds.isEmpty()
+        ? sources
+        : sources.stream().map(source -> source.withoutProgressOf(excludedOutputIds)).toList();
   }
 
   List<KeyGroupCheckpointed> getKeyGroups() {
-    return keyGroups;
+    return Stream.concat(keyGroups.stream(), rewriteResults.stream())
+        .filter(keyed -> !excludedOutputIds.contains(keyed.task().outputId()))
+        .toList();
   }
 
   List<TaskTime> listKeyedTimes() {
@@ -247,89 +255,16 @@ final class PendingCheckpoint {
         .reduce(id + 1, Math::min);
   }
 
-  /** Omits the tasks that are loading tables, whose time does not depend on their events. */
-  List<TaskTime> listSourceTimes() {
-    return sources.stream()
-        .filter(source -> source.firstUnloadedId() == Long.MAX_VALUE)
-        .map(source ->
-            new TaskTime("", source.workerIndex(), source.cpuNanos(), source.eventCount()))
-        .toList();
+  /** Returns the index of the worker that acknowledged last, if one has. */
+  OptionalInt findLastWorkerIndex() {
+    return switch (lastAcknowledgement) {
+      case null -> OptionalInt.empty();
+      case SourceCheckpointed source -> OptionalInt.of(source.workerIndex());
+      case KeyGroupCheckpointed keyed -> OptionalInt.of(getWorkerIndex(keyed));
+    };
   }
 
-  private int getWorkerIndex(KeyGroupCheckpointed keyed) {
+  int getWorkerIndex(KeyGroupCheckpointed keyed) {
     return requireNonNull(keyGroupWorkers.get(keyed.task()));
-  }
-
-  /** Returns the largest sum, over the gates of one worker, of their peak undelivered bytes. */
-  private long getMaxBufferedBytes() {
-    Map<Integer, Long> bytesByWorker = new HashMap<>();
-    keyGroups.forEach(
-        keyed -> bytesByWorker.merge(getWorkerIndex(keyed), keyed.maxBufferedBytes(), Long::sum));
-    return bytesByWorker.values().stream().reduce(0L, Math::max);
-  }
-
-  void setTriggerDelay(long millis) {
-    triggerDelayMillis = millis;
-  }
-
-  void recordAcknowledgementTime(long epochMillis) {
-    acknowledgementMillis = epochMillis - startMillis;
-  }
-
-  void addMetadataTime(long nanos) {
-    metadataNanos += nanos;
-  }
-
-  CheckpointPhases buildPhases(List<NodeAddress> workers) {
-    long fileCount =
-        getAppends().stream()
-                .mapToLong(files -> files.dataFiles().size() + files.errorFiles().size())
-                .sum()
-            + keyGroups.stream()
-                .map(keyed -> keyed.changes().dataChanges())
-                .mapToLong(
-                    changes -> changes.addedFiles().size() + changes.deletionVectors().size())
-                .sum();
-    return new CheckpointPhases(
-        triggerDelayMillis,
-        findLongestPhases(sources),
-        findLongestPhases(keyGroups),
-        acknowledgementMillis,
-        TimeUnit.NANOSECONDS.toMillis(metadataNanos),
-        sources.stream().mapToLong(SourceCheckpointed::eventCount).sum(),
-        fileCount,
-        TimeUnit.NANOSECONDS.toMillis(
-            Stream.<Acknowledgement>concat(sources.stream(), keyGroups.stream())
-                .mapToLong(Acknowledgement::cpuNanos)
-                .sum()),
-        switch (lastAcknowledgement) {
-          case null -> null;
-          case SourceCheckpointed source -> workers.get(source.workerIndex()).toString();
-          case KeyGroupCheckpointed keyed -> workers.get(getWorkerIndex(keyed)).toString();
-        });
-  }
-
-  private static TaskPhases findLongestPhases(List<? extends Acknowledgement> tasks) {
-    return tasks.stream()
-        .map(Acknowledgement::phases)
-        .reduce(
-            TaskPhases.NONE,
-            (first, second) ->
-                new TaskPhases(
-                    Math.max(first.waitNanos(), second.waitNanos()),
-                    Math.max(first.computeNanos(), second.computeNanos()),
-                    Math.max(first.writeNanos(), second.writeNanos())));
-  }
-
-  CheckpointSummary buildSummary(long endMillis, @Nullable String error) {
-    return new CheckpointSummary(
-        getId(),
-        endMillis,
-        endMillis - startMillis,
-        TimeUnit.NANOSECONDS.toMillis(
-            keyGroups.stream().mapToLong(KeyGroupCheckpointed::alignmentNanos).max().orElse(0)),
-        getMaxBufferedBytes(),
-        keyGroups.stream().mapToLong(keyed -> keyed.changes().snapshotBytes()).sum(),
-        error);
   }
 }

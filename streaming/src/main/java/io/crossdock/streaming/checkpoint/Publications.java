@@ -1,5 +1,8 @@
 package io.crossdock.streaming.checkpoint;
 
+import com.google.common.collect.Maps;
+import io.crossdock.protocol.stream.DeploymentId;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.ClusterVersion;
@@ -22,7 +25,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /**
- * Schedules the publication of the committed messages of a job's Kafka sinks in one epoch. A sink
+ * Schedules the publication of the committed messages of the Kafka sinks of one deployment. A sink
  * has one publication at a time. No checkpoint waits for it, and one that fails is repeated on the
  * next worker. Not thread-safe.
  */
@@ -50,7 +53,7 @@ final class Publications {
   private final Map<String, Sink> sinks = new TreeMap<>();
 
   /**
-   * {@code outputs} are all those of the job, because a paused sink publishes what it has
+   * {@code outputs} are all members of the deployment, because a paused sink publishes what it has
    * committed.
    */
   Publications(MetadataSnapshot snapshot, List<StreamOutput> outputs) {
@@ -71,14 +74,14 @@ final class Publications {
     return sinks.isEmpty();
   }
 
-  /** Returns true if {@code output} only publishes in this epoch. */
+  /** Returns true if {@code output} only publishes in this deployment. */
   boolean isSuspended(StreamOutput output) {
     Sink sink = sinks.get(output.getId());
     return sink != null && sink.isSuspended;
   }
 
   /** Returns true if a sink must be suspended, or a suspended one has nothing left to publish. */
-  boolean needsNewEpoch(MetadataSnapshot snapshot) {
+  boolean needsRestart(MetadataSnapshot snapshot) {
     return sinks.values().stream()
         .anyMatch(sink -> {
           int batchCount = Outbox.listBatches(snapshot, sink.spec.outputId()).size();
@@ -87,8 +90,7 @@ final class Publications {
   }
 
   /** Adds the messages of {@code checkpoint} to the log, and removes the published ones. */
-  void writeBatches(MetadataTransaction transaction, PendingCheckpoint checkpoint) {
-    sinks.forEach((outputId, sink) -> {
+  void writeBatches(MetadataTransaction transaction, PendingCheckpoint checkpoint, Set<String> staleIds) { Maps.filterKeys(sinks, outputId -> !staleIds.contains(outputId)).forEach((outputId, sink) -> {
       Outbox.removeBatches(transaction, outputId, sink.publishedId);
       List<FileSplit> files =
           checkpoint.getAppends().stream()
@@ -110,7 +112,7 @@ final class Publications {
 
   /** Starts a publication for each idle sink that has batches in {@code snapshot}. */
   void startPublications(
-      JobEpoch job,
+      DeploymentId deployment,
       MetadataSnapshot snapshot,
       List<NodeAddress> workers,
       BiConsumer<NodeAddress, StreamCommand> sender) {
@@ -120,8 +122,7 @@ final class Publications {
         sink.isPublishing = true;
         sender.accept(
             workers.get(Math.floorMod(sink.workerNumber, workers.size())),
-            new StreamCommand.PublishMessages(
-                job,
+            new StreamCommand.PublishMessages(deployment.job(), deployment.number(),
                 outputId,
                 requireNonNull(sink.spec.topic()),
                 sink.spec.plan().context(),

@@ -27,9 +27,9 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * The outputs that run one long step beside the checkpoints of an epoch: after a rescale, an
+ * The outputs that run one long step beside the checkpoints of a deployment: after a rescale, an
  * erasure or an upgrade, or to scan a view. They take no events. The checkpoint after the last
- * rewrite commits all of them and ends the epoch. Not thread-safe.
+ * rewrite commits all of them and ends the deployment. Not thread-safe.
  */
 final class StateRewrites {
   /**
@@ -121,7 +121,7 @@ final class StateRewrites {
   /**
    * A view changes in the commit of its {@code readers}. Those of a first scan are new too, and
    * join its rewrite; later ones must keep taking events. A rewrite reads the other views as they
-   * were at the epoch's start, so after its first scan, a reader takes a table's changes in the
+   * were at the deployment's start, so after its first scan, a reader takes a table's changes in the
    * checkpoint of its views.
    */
   private static boolean canDeferScan(

@@ -85,7 +85,7 @@ public final class StoppedReaders {
         && plan.canRemoveRows();
   }
 
-  /** Advances the epoch of each reset reader's job. */
+  /** Restarts the deployment of each reset reader. */
   public static void resetReaders(MetadataTransaction transaction, Relation table) {
     for (StreamOutput reader : listReaders(transaction, table)) {
       if (canReset(transaction, reader, table)) {
@@ -112,7 +112,7 @@ public final class StoppedReaders {
       ViewCursor.removeCursor(transaction, reader.getId(), inputId);
       cursor.storeCursor(transaction, reader.getId(), inputId);
     }
-    // An epoch that is starting would give the reader a cursor at the current version.
-    StreamJobs.advanceEpoch(transaction, reader.spec().jobId());
+    // A deployment that is starting would give the reader a cursor at the current version.
+    StreamJobs.restartOutput(transaction, reader.getId());
   }
 }

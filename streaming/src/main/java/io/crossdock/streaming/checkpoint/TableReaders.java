@@ -36,12 +36,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans, for each interval of an epoch, the scans that take each stage of table changes to the
+ * Plans, for each interval of a deployment, the scans that take each stage of table changes to the
  * table's current version. The checkpoint that ends the interval stores that version as the stage's
  * {@link ViewCursor}. Not thread-safe.
  */
 final class TableReaders implements AutoCloseable {
-  /** A larger difference starts a new epoch, in which it does not delay the other outputs. */
+  /** A larger difference restarts the deployment, after which it does not delay the other outputs. */
   private static final long MAX_INTERVAL_BYTES = 64L << 20;
 
   /** A stage of table changes. */
@@ -73,7 +73,7 @@ final class TableReaders implements AutoCloseable {
   private final NavigableMap<Long, SnapshotPins.Pin> pinsByCheckpoint = new TreeMap<>();
   private final boolean hasSeveralOutputs;
   private boolean isFirstInterval = true;
-  private boolean needsNewEpoch;
+  private boolean needsRestart;
 
   TableReaders(MetadataSnapshot start, StreamTables tables, List<StreamOutput> outputs) {
     this.start = start;
@@ -120,7 +120,7 @@ final class TableReaders implements AutoCloseable {
     }
     SnapshotPins.Pin pin = tables.acquirePin();
     pinsByCheckpoint.put(checkpointId, pin);
-    MetadataSnapshot snapshot = log.readSnapshot();
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
     DependencyChecks.checkOutputs(snapshot, readers.stream().map(reader -> reader.output).toList());
     RelationIndex relations = new RelationIndex(snapshot);
 
@@ -151,8 +151,8 @@ final class TableReaders implements AutoCloseable {
         && hasSeveralOutputs
         && scans.values().stream()
             .anyMatch(outputScans -> countBytes(outputScans) > MAX_INTERVAL_BYTES)) {
-      // The epoch ends anyway after its rewrites, which an earlier end would repeat.
-      needsNewEpoch = rewritingIds.isEmpty();
+      // The deployment ends anyway after its rewrites, which an earlier end would repeat.
+      needsRestart = rewritingIds.isEmpty();
       scans.clear();
       locations.clear();
     }
@@ -165,8 +165,12 @@ final class TableReaders implements AutoCloseable {
     return scans;
   }
 
-  boolean needsNewEpoch() {
-    return needsNewEpoch;
+  boolean hasTables() {
+ return !readers.isEmpty();
+ }
+
+ boolean needsRestart() {
+    return needsRestart;
   }
 
   /**

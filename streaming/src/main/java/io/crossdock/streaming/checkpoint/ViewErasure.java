@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 
 /**
  * Erases the replaced rows of a materialized view in two steps. The statement marks the state files
- * that have such rows as stale, so that the next epoch rewrites them and their data files. The
+ * that have such rows as stale, so that the restarted view rewrites them and their data files. The
  * checkpoint that removes the stale files then expires all earlier snapshots.
  *
  * <p>An output that reads tables or views may not have their deletions yet. It keeps an {@link
@@ -46,14 +46,14 @@ public final class ViewErasure {
         transaction.put(ErasureRequest.KEYSPACE, output.getId(), new ErasureRequest());
       }
       if (markStaleFiles(transaction, output) || needsRequest) {
-        StreamJobs.advanceEpoch(transaction, output.spec().jobId());
+        StreamJobs.restartOutput(transaction, output.getId());
       }
     }
   }
 
   /**
-   * Returns the outputs with a request that any checkpoint of {@code deployment} fulfils. An
-   * epoch's first interval brings each output to the current versions of its inputs, unless the
+   * Returns the outputs with a request that any checkpoint of {@code deployment} fulfils. A
+   * deployment's first interval brings each output to the current versions of its inputs, unless the
    * output or a view above it is stopped or is being rewritten.
    */
   static List<StreamOutput> listFulfilledOutputs(MetadataView view, Deployment deployment) {
@@ -72,15 +72,15 @@ public final class ViewErasure {
 
   /**
    * Ends the requests of {@code outputs} in the transaction of their checkpoint, which must expire
-   * their snapshots. Returns whether the job needs a new epoch.
+   * their snapshots.
    */
-  static boolean finishRequests(MetadataTransaction transaction, List<StreamOutput> outputs) {
-    boolean isMarked = false;
+  static void finishRequests(MetadataTransaction transaction, List<StreamOutput> outputs) {
     for (StreamOutput output : outputs) {
       transaction.remove(ErasureRequest.KEYSPACE, output.getId());
-      isMarked |= markStaleFiles(transaction, output);
+      if (markStaleFiles(transaction, output)) {
+        StreamJobs.restartOutput(transaction, output.getId());
+      }
     }
-    return isMarked;
   }
 
   /** Returns whether any file has replaced rows. */

@@ -24,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the outputs that read views up to date in one epoch. An output that has missed changes
+ * Brings the outputs that read views up to date in one deployment. An output that has missed changes
  * first scans the difference from its {@link ViewCursor}. A small difference is part of the first
  * checkpoint, and a large one is a {@linkplain StateRewrites rewrite}. Not thread-safe.
  */
@@ -35,7 +35,7 @@ final class ViewReaders implements AutoCloseable {
   private final List<String> scannedLocations = new ArrayList<>();
   private SnapshotPins.@Nullable Pin pin;
 
-  /** Plans the scans of {@code outputs} as of the epoch's {@code start}. Blocks. */
+  /** Plans the scans of {@code outputs} as of the deployment's {@code start}. Blocks. */
   ViewReaders(MetadataSnapshot start, StreamTables tables, List<StreamOutput> outputs) {
     this.start = start;
     this.tables = tables;
@@ -67,7 +67,7 @@ final class ViewReaders implements AutoCloseable {
     return tables.planViewScans(stage, cursor.metadataLocation(), location, isOrdered);
   }
 
-  /** Must precede the epoch's first commit, which can expire the scanned versions. */
+  /** Must precede the deployment's first commit, which can expire the scanned versions. */
   void pinVersions() {
     if (!scannedLocations.isEmpty()) {
       pin = tables.acquirePin();
@@ -116,22 +116,41 @@ final class ViewReaders implements AutoCloseable {
   }
 
   /**
-   * Gives a cursor to each of the job's outputs that will not receive a view's changes in this
-   * epoch. No view has changed since the previous epoch.
+   * Gives a cursor to each of {@code members} that will not receive a view's changes in this
+   * deployment. No view has changed since the previous deployment.
    *
    * @param liveIds the outputs that take part in the checkpoints
    */
   void detachReaders(
       MetadataTransaction transaction,
-      String jobId,
-      Set<String> liveIds,
-      Set<String> rewritingIds) {
-    for (StreamOutput output : StreamCatalog.listOutputs(start, jobId)) {
+      List<StreamOutput> members, Set<String> liveIds, Set<String> rewritingIds) { for (StreamOutput output : members) {
       for (String viewId : output.spec().plan().listViewIds()) {
         if ((!liveIds.contains(output.getId()) || rewritingIds.contains(viewId))
             && ViewCursor.findCursor(start, output.getId(), viewId).isEmpty()) {
           ViewCursor.ofCurrentVersion(start, viewId, false)
               .storeCursor(transaction, output.getId(), viewId);
+        }
+      }
+    }
+  }
+
+  /**
+   * Gives a cursor to each of the readers {@code readerIds}, which miss the changes that {@code
+   * transaction} commits for {@code outputs}.
+   */
+  static void detachStaleReaders(
+      MetadataTransaction transaction, Set<String> readerIds, List<StreamOutput> outputs) {
+    for (String readerId : readerIds) {
+      List<String> viewIds =
+          transaction
+              .get(StreamCatalog.OUTPUTS, readerId)
+              .map(reader -> List.copyOf(reader.spec().plan().listViewIds()))
+              .orElse(List.of());
+      for (StreamOutput view : outputs) {
+        if (viewIds.contains(view.getId())
+            && ViewCursor.findCursor(transaction, readerId, view.getId()).isEmpty()) {
+          ViewCursor.ofCurrentVersion(transaction.getSnapshot(), view.getId(), false)
+              .storeCursor(transaction, readerId, view.getId());
         }
       }
     }

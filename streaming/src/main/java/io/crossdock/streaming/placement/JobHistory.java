@@ -1,5 +1,6 @@
 package io.crossdock.streaming.placement;
 
+import java.util.Set;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.plan.stream.OutputSpec;
@@ -33,7 +34,7 @@ public final class JobHistory {
   /** A few checkpoints can complete before a restarted output reaches the event that fails it. */
   private static final int RECOVERY_CHECKPOINT_COUNT = 20;
 
-  /** A resume restarts all outputs, and a table can keep changing without being corrected. */
+  /** A resume loads the tables again, and a table can keep changing without being corrected. */
   private static final Duration MIN_RESUME_INTERVAL = Duration.ofSeconds(30);
 
   private record SlowExclusion(long endMillis, long periodMillis) {}
@@ -45,6 +46,12 @@ public final class JobHistory {
   private final Map<NodeAddress, Long> exclusionEndMillis = new HashMap<>();
   private final Map<NodeAddress, SlowExclusion> slowExclusions = new HashMap<>();
   private final Map<String, Integer> outputFailureCounts = new HashMap<>();
+
+  /** By the id of an output that has failed, its checkpoints since then. */
+  private final Map<String, Integer> recoveryCheckpointCounts = new HashMap<>();
+
+  /** By output id, the cause of its deployment's restart, until that commits. */
+  private final Map<String, String> restartErrors = new HashMap<>();
   private final BrokenLinks brokenLinks = new BrokenLinks();
   private final Map<String, String> publicationErrors = new HashMap<>();
   private final SmallOutputs smallOutputs = new SmallOutputs();
@@ -52,7 +59,7 @@ public final class JobHistory {
   private final RetentionClock retentionClock = new RetentionClock();
   private final Map<String, NodeAddress> keyGroupOwners = new HashMap<>();
   private int consecutiveFailureCount;
-  private long consecutiveCheckpointCount;
+  
   private int timeoutDoublings;
   private @Nullable String lastError;
   private long nextResumeMillis = Long.MIN_VALUE;
@@ -76,10 +83,10 @@ public final class JobHistory {
     return retentionClock;
   }
 
-  /** Assigns the key groups of the next epoch, given those of the previous one. */
+  /** Assigns the key groups of {@code outputs}, beside those of {@code runningIds}. */
   public synchronized Map<KeyGroupId, Integer> assignTasks(
-      List<OutputSpec> outputs, List<NodeAddress> workers) {
-    return Placement.assignTasks(outputs, workers, keyGroupOwners);
+      List<OutputSpec> outputs, List<NodeAddress> workers, Set<String> runningIds) {
+    return Placement.assignTasks(outputs, workers, keyGroupOwners, runningIds);
   }
 
   public synchronized void recordDeployment(int deployedTaskCount) {
@@ -98,19 +105,35 @@ public final class JobHistory {
     checkpoints.addLast(new Checkpoint(summary, phases));
     if (summary.error() == null) {
       consecutiveFailureCount = 0;
-      if (++consecutiveCheckpointCount >= RECOVERY_CHECKPOINT_COUNT) {
-        outputFailureCounts.clear();
-      }
       lastError = null;
-      if (timeoutDoublings > 0 && summary.durationMs() < getCheckpointTimeout().toMillis() / 4) {
-        timeoutDoublings--;
-      }
     }
+  }
+
+  /** Lowers the timeout again after a checkpoint of all deployments that was far below it. */
+  public synchronized void recordFullCheckpoint(long durationMillis) {
+    if (timeoutDoublings > 0 && durationMillis < getCheckpointTimeout().toMillis() / 4) {
+      timeoutDoublings--;
+    }
+  }
+
+  public synchronized void recordOutputCheckpoint(String outputId) {
+    restartErrors.remove(outputId);
+    if (outputFailureCounts.containsKey(outputId)
+        && recoveryCheckpointCounts.merge(outputId, 1, Integer::sum) >= RECOVERY_CHECKPOINT_COUNT) {
+      recordOutputProgress(outputId);
+    }
+  }
+
+  /** Notes the failure of one deployment, and returns the delay of its restart. */
+  public synchronized Duration recordRestart(Collection<String> outputIds, String error) {
+    outputIds.forEach(outputId -> restartErrors.put(outputId, error));
+    return computeRestartDelay(
+        outputIds.stream().mapToInt(outputId -> outputFailureCounts.getOrDefault(outputId, 0)).max().orElse(0));
   }
 
   public synchronized void recordFailure(String error) {
     consecutiveFailureCount++;
-    consecutiveCheckpointCount = 0;
+    recoveryCheckpointCounts.clear();
     lastError = error;
   }
 
@@ -118,7 +141,8 @@ public final class JobHistory {
    * Returns the number of failures of the output since it last made progress, this one included.
    */
   public synchronized int recordOutputFailure(String outputId) {
-    return outputFailureCounts.merge(outputId, 1, Integer::sum);
+    recoveryCheckpointCounts.remove(outputId);
+ return outputFailureCounts.merge(outputId, 1, Integer::sum);
   }
 
   /** Returns false if the previous resume of failed outputs is too recent. */
@@ -132,6 +156,7 @@ public final class JobHistory {
 
   public synchronized void recordOutputProgress(String outputId) {
     outputFailureCounts.remove(outputId);
+ recoveryCheckpointCounts.remove(outputId);
   }
 
   /**
@@ -178,12 +203,14 @@ public final class JobHistory {
     return INITIAL_CHECKPOINT_TIMEOUT.multipliedBy(1L << timeoutDoublings);
   }
 
-  /** Returns zero after the first failure, and then a delay that doubles from 100 ms. */
   public synchronized Duration getRestartDelay() {
+    return computeRestartDelay(consecutiveFailureCount);
+  }
+
+  /** Returns zero after the first failure, and then a delay that doubles from 100 ms. */
+  private static Duration computeRestartDelay(int failureCount) {
     return Duration.ofMillis(
-        consecutiveFailureCount <= 1
-            ? 0
-            : Math.min(MAX_RESTART_DELAY.toMillis(), 25L << Math.min(consecutiveFailureCount, 16)));
+        failureCount <= 1 ? 0 : Math.min(MAX_RESTART_DELAY.toMillis(), 25L << Math.min(failureCount, 16)));
   }
 
   public synchronized List<Checkpoint> getCheckpoints() {
@@ -202,7 +229,7 @@ public final class JobHistory {
 
   /** Returns what currently keeps a running output from making progress, if anything. */
   public synchronized @Nullable String findError(String outputId) {
-    return lastError == null ? publicationErrors.get(outputId) : lastError;
+    return lastError == null ? restartErrors.getOrDefault(outputId, publicationErrors.get(outputId)) : lastError;
   }
 
   public synchronized JobCounters getCounters() {

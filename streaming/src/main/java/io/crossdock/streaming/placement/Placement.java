@@ -1,5 +1,6 @@
 package io.crossdock.streaming.placement;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -35,9 +36,10 @@ public final class Placement {
         .toList();
   }
 
-  /** Returns the index in {@code workers} of each key group. Those of a stage are in order. */
+  /** Returns the index in {@code workers} of each key group. Those of a stage are in order.
+   * The key groups of the outputs {@code runningIds} stay, and count towards the load. */
   public static Map<KeyGroupId, Integer> assignTasks(
-      List<OutputSpec> outputs, List<NodeAddress> workers, Map<String, NodeAddress> owners) {
+      List<OutputSpec> outputs, List<NodeAddress> workers, Map<String, NodeAddress> owners, Set<String> runningIds) {
     Map<String, KeyGroupId> firstTasks = new HashMap<>();
     Map<String, Integer> keyGroupCounts = new HashMap<>();
     for (OutputSpec spec : outputs) {
@@ -48,8 +50,9 @@ public final class Placement {
       }
     }
     Map<KeyGroupId, Integer> assignment = new LinkedHashMap<>();
-    assignKeyGroups(keyGroupCounts, workers, owners)
-        .forEach((stageName, workerIndexes) -> {
+    Map<String, NodeAddress> fixedOwners =
+        Map.copyOf(Maps.filterKeys(owners, key -> runningIds.contains(key.substring(0, key.indexOf('/')))));
+    assignKeyGroups(keyGroupCounts, workers, owners, fixedOwners).forEach((stageName, workerIndexes) -> {
           KeyGroupId first = requireNonNull(firstTasks.get(stageName));
           for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
             assignment.put(
@@ -71,6 +74,13 @@ public final class Placement {
       Map<String, Integer> keyGroupCounts,
       List<NodeAddress> workers,
       Map<String, NodeAddress> owners) {
+    return assignKeyGroups(keyGroupCounts, workers, owners, Map.of());
+  }
+
+  private static Map<String, List<Integer>> assignKeyGroups(
+      Map<String, Integer> keyGroupCounts, List<NodeAddress> workers, Map<String, NodeAddress> owners,
+      Map<String, NodeAddress> fixedOwners) {
+    owners.keySet().removeAll(fixedOwners.keySet());
     Map<String, List<String>> keysByStage = new TreeMap<>();
     keyGroupCounts.forEach((stageName, count) ->
         keysByStage.put(
@@ -85,7 +95,8 @@ public final class Placement {
         || (!hasLostWorker && previousWorkerCount < Math.min(workers.size(), allKeys.size()))) {
       owners.clear();
     }
-    int evenLoad = allKeys.size() / workers.size();
+    owners.putAll(fixedOwners);
+ int evenLoad = (allKeys.size() + fixedOwners.size()) / workers.size();
     Multiset<NodeAddress> totalLoads = HashMultiset.create(owners.values());
     Map<String, List<Integer>> assignments = new TreeMap<>();
     keysByStage.forEach((stageName, keys) -> {

@@ -35,33 +35,28 @@ public final class SmallOutputs {
         >= MIN_CLUSTER_OUTPUT_COUNT;
   }
 
-  /** Returns {@code output} as the next epoch runs it. */
+  /** Returns {@code output} as its next deployment runs it. */
   public synchronized StreamOutput resizeOutput(StreamOutput output) {
     return outputIds.contains(output.getId())
         ? output.withSpec(output.spec().withKeyGroupCount(1))
         : output;
   }
 
-  /** Returns true if a new epoch should resize one of the deployed {@code outputs}. */
-  public synchronized boolean recordCheckpoint(
+  /** Returns the ids of those of the deployed {@code outputs} that a restart would resize. */ public synchronized Set<String> recordCheckpoint(
       MetadataView view,
       List<StreamOutput> outputs,
       List<StreamReport.KeyGroupCheckpointed> tasks) {
     boolean canMerge = hasManyOutputs(view);
     Map<String, List<StreamReport.KeyGroupCheckpointed>> tasksByOutput =
         tasks.stream().collect(Collectors.groupingBy(report -> report.task().outputId()));
-    boolean isChanged = false;
+    Set<String> resizedIds = new HashSet<>();
     for (StreamOutput output : outputs) {
       List<StreamReport.KeyGroupCheckpointed> own =
           tasksByOutput.getOrDefault(output.getId(), List.of());
-      if (outputIds.contains(output.getId())) {
-        isChanged |=
+      boolean isChanged = false; if (outputIds.contains(output.getId())) { isChanged =
             !isWithinLimits(view, output, own, HYSTERESIS) && outputIds.remove(output.getId());
       } else if (canMerge && output.spec().keyGroupCount() > 1 && !own.isEmpty()) {
-        isChanged |= isWithinLimits(view, output, own, 1) && outputIds.add(output.getId());
-      }
-    }
-    return isChanged;
+        isChanged = isWithinLimits(view, output, own, 1) && outputIds.add(output.getId()); } if (isChanged) { resizedIds.add(output.getId()); } } return resizedIds;
   }
 
   private static boolean isWithinLimits(

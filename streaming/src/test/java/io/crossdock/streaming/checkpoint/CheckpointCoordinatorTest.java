@@ -384,7 +384,7 @@ class CheckpointCoordinatorTest {
           nowMillis += 15_000;
           reports.add(
               new StreamReport.CheckpointProgressed(
-                  reports.element().job(), new KeyGroupId("view", 1, 0)));
+                  reports.element().deployment(), new KeyGroupId("view", 1, 0)));
         }
         while (!reports.isEmpty()) {
           coordinator.handleEvent(new CheckpointCoordinator.ReportReceived(reports.remove()));
@@ -439,9 +439,9 @@ class CheckpointCoordinatorTest {
         overflowsNextCommand = false;
         throw new StackOverflowError();
       }
-      if (command instanceof StreamCommand.Deploy deploy) {
-        restoredViewClocks.add(deploy.interval().getNowMicros("view"));
-      }
+      if (command instanceof StreamCommand.StartDeployments start) {
+ start.deployments().stream().filter(deploy -> deploy.outputs().getFirst().spec().outputId().equals("view"))
+ .forEach(deploy -> restoredViewClocks.add(deploy.interval().getNowMicros("view"))); }
       workers.handleCommand(worker, command, reports::add);
     }
   }

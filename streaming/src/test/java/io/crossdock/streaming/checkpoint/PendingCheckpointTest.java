@@ -16,7 +16,6 @@ class PendingCheckpointTest {
         new PendingCheckpoint(
             1,
             CheckpointInterval.EMPTY,
-            0,
             3,
             Map.of(blocked, 2, new KeyGroupId("view", 1, 1), 0, new KeyGroupId("view", 1, 2), 1),
             Set.of());
@@ -33,7 +32,6 @@ class PendingCheckpointTest {
         new PendingCheckpoint(
             1,
             CheckpointInterval.EMPTY,
-            0,
             0,
             Map.of(new KeyGroupId("view", 1, 0), 2, new KeyGroupId("view", 2, 0), 1),
             Set.of());

@@ -1,5 +1,8 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.protocol.stream.DeploymentId;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,9 +41,9 @@ final class SimulatedWorkers {
   static final int PARTITION_COUNT = 5;
 
   /** The rows that source tasks have sent before one barrier. */
-  private record BarrierKey(JobEpoch job, long checkpointId, String outputId) {}
+  private record BarrierKey(DeploymentId deployment, long checkpointId, String outputId) {}
 
-  /** The tasks of one worker. */
+  /** The tasks of one deployment on one worker. */
   private static final class Tasks {
     final StreamCommand.Deploy deploy;
     final Consumer<StreamReport> master;
@@ -53,7 +56,7 @@ final class SimulatedWorkers {
       this.deploy = deploy;
       this.master = master;
       for (StreamCommand.OutputState output : deploy.outputs()) {
-        offsets.put(output.spec().outputId(), output.offsets().get(deploy.job().jobId()));
+        offsets.put(output.spec().outputId(), output.offsets().get(deploy.id().job().jobId()));
         output
             .state()
             .files()
@@ -65,10 +68,10 @@ final class SimulatedWorkers {
 
   private final SimulatedTables tables;
   private final LongSupplier logEndOffset;
-  private final Map<NodeAddress, Tasks> tasksByWorker = new LinkedHashMap<>();
+  private final Table<NodeAddress, DeploymentId, Tasks> tasksByWorker = HashBasedTable.create();
   private final Map<NodeAddress, Long> minimumEpochs = new HashMap<>();
   private final Map<BarrierKey, List<List<Long>>> sentEvents = new HashMap<>();
-  private final Map<Long, JobEpoch> epochsByCheckpoint = new HashMap<>();
+  private final Map<String, DeploymentId> deploymentsByCheckpoint = new HashMap<>();
   private long watermarkMicros = Long.MAX_VALUE;
   private long recordMillis = -1;
 
@@ -86,22 +89,19 @@ final class SimulatedWorkers {
   }
 
   void crashWorker(NodeAddress worker) {
-    tasksByWorker.remove(worker);
+    tasksByWorker.row(worker).clear();
     minimumEpochs.remove(worker);
   }
 
+  /** Fails a task of the view. */
   void failTask(NodeAddress worker, SqlState sqlState) {
-    Tasks tasks = tasksByWorker.remove(worker);
-    if (tasks != null) {
-      tasks.master.accept(
-          new StreamReport.TaskFailed(
-              tasks.deploy.job(),
-              tasks.deploy.workerIndex(),
-              List.of("view"),
-              sqlState,
-              "injected",
-              null,
-              null));
+    for (Tasks tasks : List.copyOf(tasksByWorker.row(worker).values())) {
+      if (tasks.offsets.containsKey("view")) {
+        tasksByWorker.remove(worker, tasks.deploy.id());
+        tasks.master.accept(
+            new StreamReport.TaskFailed(
+                tasks.deploy.id(), tasks.deploy.workerIndex(), List.of("view"), sqlState, "injected", null, null));
+      }
     }
   }
 
@@ -109,26 +109,40 @@ final class SimulatedWorkers {
     if (command.job().epoch() < minimumEpochs.getOrDefault(worker, 0L)) {
       return;
     }
-    Tasks tasks = tasksByWorker.get(worker);
-    boolean isDeployed = tasks != null && tasks.deploy.job().equals(command.job());
+    Map<DeploymentId, Tasks> deployments = tasksByWorker.row(worker);
     switch (command) {
       case StreamCommand.Stop _ -> {
         minimumEpochs.put(worker, command.job().epoch() + 1);
-        tasksByWorker.remove(worker);
+        deployments.clear();
       }
-      case StreamCommand.Deploy deploy -> {
+      case StreamCommand.StartDeployments start -> {
         minimumEpochs.put(worker, command.job().epoch());
-        tasksByWorker.put(worker, new Tasks(deploy, master));
+        deployments.keySet().removeIf(id -> !id.job().equals(command.job()));
+        start.deployments().forEach(deploy -> deployments.put(deploy.id(), new Tasks(deploy, master)));
       }
-      case StreamCommand.TriggerCheckpoint trigger when isDeployed -> {
-        assertThat(epochsByCheckpoint.computeIfAbsent(trigger.checkpointId(), _ -> trigger.job()))
-            .as("the epoch of checkpoint %d", trigger.checkpointId())
-            .isEqualTo(trigger.job());
-        runSource(requireNonNull(tasks), trigger.checkpointId());
-        tasksByWorker.values().forEach(this::runKeyedTasks);
+      case StreamCommand.StopDeployment stop ->
+          deployments.remove(new DeploymentId(stop.job(), stop.deploymentNumber()));
+      case StreamCommand.TriggerCheckpoint trigger -> {
+        for (StreamCommand.Barrier barrier : trigger.barriers()) {
+          DeploymentId id = new DeploymentId(trigger.job(), barrier.deploymentNumber());
+          Tasks tasks = deployments.get(id);
+          if (tasks != null) {
+            for (String outputId : tasks.offsets.keySet()) {
+              assertThat(deploymentsByCheckpoint.computeIfAbsent(outputId + barrier.checkpointId(), _ -> id))
+                  .as("the deployment of checkpoint %d of %s", barrier.checkpointId(), outputId)
+                  .isEqualTo(id);
+            }
+            runSource(tasks, barrier.checkpointId());
+            tasksByWorker.column(id).values().forEach(this::runKeyedTasks);
+          }
+        }
       }
-      case StreamCommand.CompactFiles compaction when isDeployed ->
-          compactFiles(compaction, master);
+      case StreamCommand.CompactFiles compaction -> {
+        DeploymentId id = new DeploymentId(compaction.job(), compaction.deploymentNumber());
+        if (deployments.containsKey(id)) {
+          compactFiles(id, compaction, master);
+        }
+      }
       default -> {}
     }
   }
@@ -158,7 +172,7 @@ final class SimulatedWorkers {
       tasks.offsets.put(spec.outputId(), offsets);
       sentEvents
           .computeIfAbsent(
-              new BarrierKey(tasks.deploy.job(), checkpointId, spec.outputId()),
+              new BarrierKey(tasks.deploy.id(), checkpointId, spec.outputId()),
               _ -> new ArrayList<>())
           .add(eventIds);
       List<WrittenFile> files =
@@ -181,7 +195,7 @@ final class SimulatedWorkers {
     }
     tasks.master.accept(
         new StreamReport.SourceCheckpointed(
-            tasks.deploy.job(),
+            tasks.deploy.id(),
             checkpointId,
             tasks.deploy.workerIndex(),
             results,
@@ -198,7 +212,7 @@ final class SimulatedWorkers {
     for (StreamCommand.OutputState output : tasks.deploy.outputs()) {
       List<List<Long>> inputs =
           sentEvents.getOrDefault(
-              new BarrierKey(tasks.deploy.job(), tasks.triggeredId, output.spec().outputId()),
+              new BarrierKey(tasks.deploy.id(), tasks.triggeredId, output.spec().outputId()),
               List.of());
       if (inputs.size() == tasks.deploy.workers().size()
           && tasks.snapshotted.add(output.spec().outputId())) {
@@ -220,7 +234,7 @@ final class SimulatedWorkers {
     if (state == null) {
       tasks.master.accept(
           new StreamReport.TaskFailed(
-              tasks.deploy.job(),
+              tasks.deploy.id(),
               tasks.deploy.workerIndex(),
               List.of(spec.outputId()),
               SqlState.UNDEFINED_FILE,
@@ -272,7 +286,7 @@ final class SimulatedWorkers {
             List.of());
     tasks.master.accept(
         new StreamReport.KeyGroupCheckpointed(
-            tasks.deploy.job(),
+            tasks.deploy.id(),
             tasks.triggeredId,
             new KeyGroupId(spec.outputId(), 1, keyGroup),
             new StreamReport.StateChanges(
@@ -290,7 +304,7 @@ final class SimulatedWorkers {
             TaskPhases.NONE));
   }
 
-  private void compactFiles(StreamCommand.CompactFiles command, Consumer<StreamReport> master) {
+  private void compactFiles(DeploymentId id, StreamCommand.CompactFiles command, Consumer<StreamReport> master) {
     List<List<Long>> inputs =
         command.fileGroups().getFirst().stream()
             .map(file -> tables.readFile(file.path()))
@@ -300,8 +314,7 @@ final class SimulatedWorkers {
         tables.writeFile(
             command.target().directory(), inputs.stream().flatMap(List::stream).toList());
     master.accept(
-        new StreamReport.FilesCompacted(
-            command.job(),
+        new StreamReport.FilesCompacted(id,
             command.compactionId(),
             List.of(merged),
             inputs.size() == command.fileGroups().getFirst().size()

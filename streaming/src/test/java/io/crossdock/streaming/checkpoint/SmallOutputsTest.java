@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.protocol.stream.DeploymentId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.metadata.MetadataSnapshot;
@@ -52,7 +53,7 @@ class SmallOutputsTest {
             snapshotBytes);
     StreamReport.KeyGroupCheckpointed task =
         new StreamReport.KeyGroupCheckpointed(
-            new JobEpoch("job", 1),
+            new DeploymentId(new JobEpoch("job", 1), 0),
             1,
             new KeyGroupId("view", 1, 0),
             changes,
@@ -64,6 +65,6 @@ class SmallOutputsTest {
     return smallOutputs.recordCheckpoint(
         MetadataSnapshot.EMPTY.withEntries(StreamCatalog.OUTPUTS, outputs),
         List.of(smallOutputs.resizeOutput(view)),
-        List.of(task));
+        List.of(task)).contains("view");
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.protocol.stream.DeploymentId;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,7 +37,7 @@ class WatermarksTest {
   /** Returns the stored sync time, and asserts that the deadline keeps its distance from it. */
   private static long storeSyncTime(long reportedMillis) {
     PendingCheckpoint checkpoint =
-        new PendingCheckpoint(1, CheckpointInterval.EMPTY, 0, 1, Map.of(), Set.of());
+        new PendingCheckpoint(1, CheckpointInterval.EMPTY, 1, Map.of(), Set.of());
     OutputProgress progress =
         new OutputProgress(
             "view",
@@ -49,7 +50,7 @@ class WatermarksTest {
             1);
     checkpoint.addAcknowledgement(
         new SourceCheckpointed(
-            new JobEpoch("job", 1),
+            new DeploymentId(new JobEpoch("job", 1), 0),
             1,
             0,
             List.of(progress),

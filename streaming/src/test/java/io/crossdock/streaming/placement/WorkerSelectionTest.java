@@ -1,5 +1,6 @@
 package io.crossdock.streaming.placement;
 
+import io.crossdock.protocol.stream.DeploymentId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -134,7 +135,7 @@ class WorkerSelectionTest {
     return IntStream.range(0, reachesKafka.length)
         .mapToObj(i ->
             new StreamReport.SourceCheckpointed(
-                new JobEpoch("job", 1),
+                new DeploymentId(new JobEpoch("job", 1), 0),
                 1,
                 i,
                 List.of(),

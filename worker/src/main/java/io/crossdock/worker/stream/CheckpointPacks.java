@@ -1,74 +1,124 @@
 package io.crossdock.worker.stream;
 
-import static java.util.Objects.requireNonNull;
-
-import io.crossdock.protocol.stream.StreamCommand;
-import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.storage.FilePack;
 import io.crossdock.storage.IoClass;
 import io.crossdock.worker.context.WorkerContext;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 /**
- * The {@link FilePack} of each checkpoint of one epoch on this worker. A checkpoint needs all
- * acknowledgements, so only the last one waits for the pack. Thread-safe.
+ * The {@link FilePack}s of one epoch on this worker, which its deployments share. A pack is written
+ * when all their tasks have finished it. A deployment that lags writes its remaining files by
+ * themselves. Thread-safe.
  */
 final class CheckpointPacks implements AutoCloseable {
+  /** A pack is written once no further task has finished for this long. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofMillis(500);
+
+  private static final class Entry {
+    final CompletableFuture<Boolean> durability = new CompletableFuture<>();
+    @Nullable FilePack pack;
+    int missingReportCount;
+    long lastReportNanos;
+    boolean hasTimer;
+  }
+
   private final WorkerContext worker;
-  private final StreamCommand.Deploy deploy;
+  private final @Nullable String prefix;
+  private final int workerIndex;
 
-  /** Their tasks acknowledge at any later time, and so do not pack. */
-  private final Set<String> rewritingOutputIds;
+  /** By pack id, those that are not known to be durable. */
+  private final NavigableMap<Long, Entry> entries = new TreeMap<>();
 
-  private final Map<Long, FilePack> packsByCheckpoint = new HashMap<>();
-  private final Map<Long, Integer> acknowledgementCounts = new HashMap<>();
-  private boolean isClosed;
+  /** The packs up to this one take no more files. */
+  private long sealedId;
 
-  CheckpointPacks(WorkerContext worker, StreamCommand.Deploy deploy) {
+  /** {@code prefix} is null if the job has no packs. */
+  CheckpointPacks(WorkerContext worker, @Nullable String prefix, int workerIndex) {
     this.worker = worker;
-    this.deploy = deploy;
-    rewritingOutputIds =
-        deploy.outputs().stream()
-            .filter(StreamCommand.OutputState::isRewriting)
-            .map(output -> output.spec().outputId())
-            .collect(Collectors.toSet());
+    this.prefix = prefix;
+    this.workerIndex = workerIndex;
+    sealedId = prefix == null ? Long.MAX_VALUE : 0;
   }
 
   /** See {@link FilePack#resolveDirectory}. */
-  synchronized String resolveDirectory(String outputId, long checkpointId, String parent) {
-    if (deploy.packPrefix() == null || isClosed || rewritingOutputIds.contains(outputId)) {
+  synchronized String resolveDirectory(long packId, String parent) {
+    if (packId <= sealedId) {
       return parent;
     }
-    return packsByCheckpoint
-        .computeIfAbsent(
-            checkpointId,
-            _ ->
-                worker
-                    .blobStore()
-                    .openPack(deploy.packPrefix() + checkpointId + "/" + deploy.workerIndex()))
-        .resolveDirectory(parent);
+    Entry entry = entries.computeIfAbsent(packId, _ -> new Entry());
+    if (entry.pack == null) {
+      entry.pack = worker.blobStore().openPack(prefix + packId + "/" + workerIndex);
+    }
+    return entry.pack.resolveDirectory(parent);
   }
 
-  /**
-   * Returns the future after which {@code report} may be sent. {@code taskCount} excludes the
-   * rewriting tasks.
-   */
-  synchronized CompletableFuture<?> recordAcknowledgement(
-      StreamReport.Acknowledgement report, int taskCount) {
-    boolean isRewrite =
-        report instanceof StreamReport.KeyGroupCheckpointed keyed
-            && rewritingOutputIds.contains(keyed.task().outputId());
-    if (isRewrite
-        || acknowledgementCounts.merge(report.checkpointId(), 1, Integer::sum) < taskCount) {
+  synchronized void expectReports(long packId, int count) {
+    if (packId > sealedId) {
+      entries.computeIfAbsent(packId, _ -> new Entry()).missingReportCount += count;
+    }
+  }
+
+  /** Returns the future after which a report with files in the pack may be sent. */
+  synchronized CompletableFuture<?> recordReport(long packId) {
+    Entry entry = entries.get(packId);
+    if (entry == null) {
       return CompletableFuture.completedFuture(true);
     }
-    acknowledgementCounts.remove(report.checkpointId());
-    FilePack pack = packsByCheckpoint.remove(report.checkpointId());
+    entry.lastReportNanos = System.nanoTime();
+    if (--entry.missingReportCount == 0) {
+      writePacks(packId);
+    } else if (!entry.hasTimer) {
+      entry.hasTimer = true;
+      checkTimeout(packId, entry);
+    }
+    return entry.durability;
+  }
+
+  /** No report may be sent after this call. */
+  @Override
+  public synchronized void close() {
+    entries.tailMap(sealedId, false).values().forEach(entry -> Resources.closeAll(entry.pack));
+    sealedId = Long.MAX_VALUE;
+  }
+
+  private synchronized void checkTimeout(long packId, Entry entry) {
+    long remainingNanos = entry.lastReportNanos + REPORT_TIMEOUT.toNanos() - System.nanoTime();
+    if (remainingNanos <= 0) {
+      writePacks(packId);
+    } else if (packId > sealedId) {
+      CompletableFuture.delayedExecutor(remainingNanos, TimeUnit.NANOSECONDS)
+          .execute(() -> checkTimeout(packId, entry));
+    }
+  }
+
+  /** Includes the earlier packs, whose deployments can have stopped. */
+  private void writePacks(long lastId) {
+    if (lastId <= sealedId) {
+      return;
+    }
+    Map<Long, Entry> sealed = Map.copyOf(entries.subMap(sealedId, false, lastId, true));
+    sealedId = lastId;
+    sealed.forEach((packId, entry) ->
+        writePack(entry.pack)
+            .whenComplete((_, failure) -> {
+              if (failure == null) {
+                removeEntry(packId);
+                entry.durability.complete(true);
+              } else {
+                entry.durability.completeExceptionally(failure);
+              }
+            }));
+  }
+
+  private CompletableFuture<Boolean> writePack(@Nullable FilePack pack) {
     if (pack == null) {
       return CompletableFuture.completedFuture(true);
     }
@@ -81,14 +131,10 @@ final class CheckpointPacks implements AutoCloseable {
         };
     return worker
         .ioScheduler()
-        .submitForLocation(requireNonNull(deploy.packPrefix()), IoClass.CHECKPOINT, "", upload);
+        .submitForLocation(requireNonNull(prefix), IoClass.CHECKPOINT, "", upload);
   }
 
-  /** No report may be sent after this call. */
-  @Override
-  public synchronized void close() {
-    isClosed = true;
-    packsByCheckpoint.values().forEach(FilePack::close);
-    packsByCheckpoint.clear();
+  private synchronized void removeEntry(long packId) {
+    entries.remove(packId);
   }
 }

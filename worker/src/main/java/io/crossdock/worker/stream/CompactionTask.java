@@ -35,12 +35,12 @@ final class CompactionTask implements CooperativeTask {
   private final List<WrittenFile> writtenFiles = new CopyOnWriteArrayList<>();
   private final SourceOperator rewrites;
 
-  CompactionTask(DeployedJob job, StreamCommand.CompactFiles command) {
+  CompactionTask(LocalDeployment deployment, StreamCommand.CompactFiles command) {
     this.command = command;
-    worker = job.getWorker();
+    worker = deployment.getWorker();
     context =
-        job.createContext(
-            WorkloadClass.BATCH, job.getDeploy().outputs().getFirst().spec().plan().context());
+        deployment.createContext(
+            WorkloadClass.BATCH, deployment.getDeploy().outputs().getFirst().spec().plan().context());
     builds = new SharedJoinBuilds(context::createReservation);
     rewrites =
         SequentialSource.concatenate(

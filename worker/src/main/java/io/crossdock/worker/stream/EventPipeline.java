@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -77,22 +78,22 @@ final class EventPipeline implements AutoCloseable {
   private long intervalStartMicros;
 
   EventPipeline(
-      DeployedJob job, StreamTask task, StreamCommand.OutputState output, String sourceId) {
+      LocalDeployment deployment, Consumer<List<String>> activeOutputListener, StreamCommand.OutputState output, String sourceId) {
     this.sourceId = sourceId;
-    clusterVersion = job.getDeploy().clusterVersion();
+    clusterVersion = deployment.getDeploy().clusterVersion();
     OutputSpec spec = output.spec();
     outputId = spec.outputId();
-    intervalStartMicros = job.getDeploy().interval().getNowMicros(outputId);
+    intervalStartMicros = deployment.getDeploy().interval().getNowMicros(outputId);
     source = spec.plan().listSources().get(spec.sourceIds().indexOf(sourceId));
     offsets =
         new OffsetTracker(
             KafkaSettings.getTopic(source),
             requireNonNull(output.offsets().get(sourceId)),
-            partitionId -> job.isLocalPartition(sourceId, partitionId));
+            partitionId -> deployment.isLocalPartition(sourceId, partitionId));
     watermarks =
         new WatermarkTracker(
             source.watermarkDelayMicros(),
-            partitionId -> job.isLocalPartition(sourceId, partitionId),
+            partitionId -> deployment.isLocalPartition(sourceId, partitionId),
             partitionId -> offsets.getPosition(partitionId).nextOffset(),
             Ticker.systemTicker());
     tombstones =
@@ -102,7 +103,7 @@ final class EventPipeline implements AutoCloseable {
             output.syncMillis(),
             output.tombstoneDeadlineMillis(),
             partitionId -> offsets.getPosition(partitionId).nextOffset());
-    stages = new PipelineGroup(job, task);
+    stages = new PipelineGroup(deployment, activeOutputListener);
     for (StreamStage stage : spec.plan().listStages(StageHead.SourceEvents.class)) {
       if (StreamPlan.getSource(stage).equals(source)) {
         PlanNode.TableScan scan = (PlanNode.TableScan) StreamPlan.findLeaf(stage.transform());
@@ -110,7 +111,7 @@ final class EventPipeline implements AutoCloseable {
             new Scan(
                 scan.columns().stream().map(column -> column.source().name()).toList(),
                 stages.addPipeline(
-                    new JobGraph.Node(output, stage), job.getDeploy().workerIndex())));
+                    new JobGraph.Node(output, stage), deployment.getDeploy().workerIndex())));
       }
     }
   }

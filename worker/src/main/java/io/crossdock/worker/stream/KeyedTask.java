@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.plan.CpuShare;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -47,7 +49,7 @@ final class KeyedTask extends StreamTask {
   /** Most polls handle one small block, which takes no longer than measuring the memory. */
   private static final int POLLS_PER_RESERVATION = 16;
 
-  private final DeployedJob job;
+  private final LocalDeployment deployment;
   private final JobGraph.Node node;
   private final KeyGroupId id;
   private final List<String> outputIds;
@@ -57,6 +59,8 @@ final class KeyedTask extends StreamTask {
   private final ViewWriter viewWriter;
   private final PipelineGroup pipelines;
   private final ProgressReporter progress;
+  private final AtomicReference<StreamCommand.@Nullable Barrier> trigger = new AtomicReference<>();
+  private volatile long triggerNanos = System.nanoTime();
   private @Nullable OpenState state;
   private @Nullable StagePipeline pipeline;
   private @Nullable RangeMigration migration;
@@ -77,38 +81,49 @@ final class KeyedTask extends StreamTask {
       long waitNanos,
       long startNanos) {}
 
-  KeyedTask(DeployedJob job, JobGraph.Node node, int keyGroup, StateBudget budget) {
-    this.job = job;
+  KeyedTask(LocalDeployment deployment, JobGraph.Node node, int keyGroup, StateBudget budget) {
+    this.deployment = deployment;
     this.node = node;
     this.budget = budget;
     id = node.getKeyGroupId(keyGroup);
     outputIds = List.of(id.outputId());
-    senderInputs = job.getGraph().getSenderInputs(node);
-    viewWriter = new ViewWriter(job, node.getSpec(), () -> requireNonNull(pipeline).getErrors());
-    pipelines = new PipelineGroup(job, this);
-    progress = new ProgressReporter(job, id);
+    senderInputs = deployment.getGraph().getSenderInputs(node);
+    viewWriter = new ViewWriter(deployment, node.getSpec(), () -> requireNonNull(pipeline).getErrors());
+    pipelines = new PipelineGroup(deployment, this::setActiveOutputIds);
+    progress = new ProgressReporter(deployment, id);
+  }
+
+  /** Thread-safe. */
+  void postTrigger(StreamCommand.Barrier command) {
+    triggerNanos = System.nanoTime();
+    trigger.set(command);
+    wakeUp();
+  }
+
+  CpuShare getCpuShare() {
+    return node.output().cpuShare();
   }
 
   @Override
   void open() {
     OutputSpec spec = node.getSpec();
     pipeline = pipelines.addPipeline(node, id.keyGroup());
-    startInterval(job.getDeploy().interval());
-    TaskContext context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
+    startInterval(deployment.getDeploy().interval());
+    TaskContext context = deployment.createContext(WorkloadClass.STREAM, spec.plan().context());
     KeyedOperator operator =
         node.stage().head() instanceof StageHead.Keyed
             ? restoreOperator(context)
-            : new ViewScanOperator(job, node, viewWriter, context);
+            : new ViewScanOperator(deployment, node, viewWriter, context);
     List<List<DataType>> inputTypes =
         IntStream.range(0, node.stage().getInputs().size())
             .mapToObj(
                 index -> KeyedOperators.createChannelFormat(spec, node.stage(), index).types())
             .toList();
     InputGate gate =
-        job.getWorker()
+        deployment.getWorker()
             .channels()
             .openGate(
-                job.getGraph().getGateId(id), senderInputs.stream().map(inputTypes::get).toList());
+                deployment.getGraph().getGateId(id), senderInputs.stream().map(inputTypes::get).toList());
     state = new OpenState(gate, operator, context.createReservation(), context);
     state.memory().setRevocationListener(this::wakeUp);
     budget.addTask();
@@ -125,12 +140,12 @@ final class KeyedTask extends StreamTask {
             node.stage(),
             id.keyGroup(),
             !node.getSpec().maintainsTable(node.stage())
-                || !job.getGraph().getEdges(node).isEmpty(),
-            job.getWorker().segmentStore(),
+                || !deployment.getGraph().getEdges(node).isEmpty(),
+            deployment.getWorker().segmentStore(),
             viewWriter,
             new StepQueue(),
             budget::getTaskBytes);
-    CheckpointInterval interval = job.getDeploy().interval();
+    CheckpointInterval interval = deployment.getDeploy().interval();
     KeyedOperator operator =
         KeyedOperators.createOperator(
             stateContext,
@@ -139,8 +154,8 @@ final class KeyedTask extends StreamTask {
             interval.checkpointId(),
             interval.getNowMicros(id.outputId()),
             findFirstUnreadMicros(),
-            job.getDeploy().clusterVersion() >= VersionRange.VERSION_5
-                ? job.getWorker().config().nodeSecret()
+            deployment.getDeploy().clusterVersion() >= VersionRange.VERSION_5
+                ? deployment.getWorker().config().nodeSecret()
                 : null);
     if (!stored.ranges().isEmpty()) {
       migration = new RangeMigration(stateContext, (KeyedAggregation) operator);
@@ -264,30 +279,30 @@ final class KeyedTask extends StreamTask {
    * interval.
    */
   private boolean finishStep(KeyedOperator operator) {
-    CheckpointInterval first = job.getDeploy().interval();
-    StreamCommand.TriggerCheckpoint trigger =
+    CheckpointInterval first = deployment.getDeploy().interval();
+    StreamCommand.Barrier command =
         node.output().isRewriting()
-            ? new StreamCommand.TriggerCheckpoint(job.getEpoch(), first.checkpointId(), first)
-            : takeTrigger();
-    if (trigger == null) {
+            ? new StreamCommand.Barrier(deployment.getId().number(), first.checkpointId(), first)
+            : trigger.getAndSet(null);
+    if (command == null) {
       return false;
     }
     GateEvent.AlignedBarrier aligned =
-        requireNonNullElse(barrier, new GateEvent.AlignedBarrier(trigger.checkpointId(), 0, 0));
-    if (aligned.checkpointId() != trigger.checkpointId()) {
+        requireNonNullElse(barrier, new GateEvent.AlignedBarrier(command.checkpointId(), 0, 0));
+    if (aligned.checkpointId() != command.checkpointId()) {
       throw new IllegalStateException(
           "barrier %d does not match the trigger of checkpoint %d"
-              .formatted(aligned.checkpointId(), trigger.checkpointId()));
+              .formatted(aligned.checkpointId(), command.checkpointId()));
     }
     barrier = null;
-    CheckpointInterval next = trigger.nextInterval();
+    CheckpointInterval next = command.nextInterval();
     finishing =
         new FinishingStep(
             aligned,
             next,
             operator.finishStep(
                 next.getNowMicros(id.outputId()), next.getWatermarkMicros(id.outputId())),
-            measureTriggerDelayNanos(),
+            System.nanoTime() - triggerNanos,
             System.nanoTime());
     return true;
   }
@@ -298,16 +313,16 @@ final class KeyedTask extends StreamTask {
     long barrierNanos = System.nanoTime();
     List<RangeManifest> ranges = migration == null ? List.of() : migration.takeRemovedRanges();
     CompletableFuture<?> acknowledgement =
-        job.watchFailure(
+        deployment.watchFailure(
                 id.outputId(),
                 step.snapshot()
                     .thenApply(snapshot -> collectChanges(checkpointId, snapshot, ranges)))
             .thenAcceptBoth(
                 pipelines.endInterval(steps),
                 (changes, appends) ->
-                    job.sendAcknowledgement(
+                    deployment.sendAcknowledgement(
                         new StreamReport.KeyGroupCheckpointed(
-                            job.getEpoch(),
+                            deployment.getId(),
                             checkpointId,
                             id,
                             changes,

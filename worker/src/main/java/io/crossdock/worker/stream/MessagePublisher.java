@@ -41,12 +41,12 @@ final class MessagePublisher implements AutoCloseable {
   private static final long MAX_TRANSACTION_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long READ_TIMEOUT_SECONDS = 60;
 
-  private final DeployedJob job;
+  private final LocalDeployment deployment;
   private final BlockingQueue<StreamCommand.PublishMessages> commands = new LinkedBlockingQueue<>();
   private final Thread thread;
 
-  MessagePublisher(DeployedJob job, String outputId) {
-    this.job = job;
+  MessagePublisher(LocalDeployment deployment, String outputId) {
+    this.deployment = deployment;
     thread =
         Thread.ofPlatform().daemon().name("kafka-publisher-" + outputId).start(this::runSessions);
   }
@@ -63,7 +63,7 @@ final class MessagePublisher implements AutoCloseable {
 
   private void runSessions() {
     try {
-      while (!job.isStopped()) {
+      while (!deployment.isStopped()) {
         runSession(commands.take());
       }
     } catch (InterruptedException _) {
@@ -74,13 +74,13 @@ final class MessagePublisher implements AutoCloseable {
   /** Runs commands with one producer, until a failure leaves its outcome unknown. */
   private void runSession(StreamCommand.PublishMessages first) throws InterruptedException {
     TopicTarget topic = first.topic();
-    SecretCipher cipher = new SecretCipher(job.getWorker().config().nodeSecret());
+    SecretCipher cipher = new SecretCipher(deployment.getWorker().config().nodeSecret());
     try (TopicPublisher publisher =
         new TopicPublisher(topic.withConnection(cipher.decryptOptions(topic.connection())))) {
       TopicPublisher.Progress progress = publisher.takeOver();
       checkProgress(first, progress);
       for (StreamCommand.PublishMessages command = first;
-          !job.isStopped();
+          !deployment.isStopped();
           command = commands.take()) {
         for (MessageBatch batch : command.batches()) {
           long publishedCount =
@@ -89,9 +89,9 @@ final class MessagePublisher implements AutoCloseable {
             progress = publishBatch(publisher, command, batch, publishedCount);
           }
         }
-        job.sendReport(
+        deployment.sendReport(
             new StreamReport.MessagesPublished(
-                job.getEpoch(), command.outputId(), command.batches().getLast().checkpointId()));
+                deployment.getId(), command.outputId(), command.batches().getLast().checkpointId()));
       }
     } catch (RuntimeException | ExecutionException | TimeoutException e) {
       QueryException error =
@@ -102,11 +102,11 @@ final class MessagePublisher implements AutoCloseable {
                     SqlState.IO_ERROR,
                     "a read of committed messages took more than %d s"
                         .formatted(READ_TIMEOUT_SECONDS));
-            default -> job.classifyMissingFile(TaskFailures.toQueryException(Failures.unwrap(e)));
+            default -> deployment.classifyMissingFile(TaskFailures.toQueryException(Failures.unwrap(e)));
           };
-      job.sendReport(
+      deployment.sendReport(
           new StreamReport.PublicationFailed(
-              job.getEpoch(), first.outputId(), error.getSqlState(), error.getMessage()));
+              deployment.getId(), first.outputId(), error.getSqlState(), error.getMessage()));
     }
   }
 
@@ -143,13 +143,13 @@ final class MessagePublisher implements AutoCloseable {
       long publishedCount)
       throws InterruptedException, ExecutionException, TimeoutException {
     PlanNode plan = MessagePlans.createPlan(command.topic(), batch);
-    try (TaskContext context = job.createContext(WorkloadClass.STREAM, command.context());
+    try (TaskContext context = deployment.createContext(WorkloadClass.STREAM, command.context());
         SharedJoinBuilds builds = new SharedJoinBuilds(context::createReservation);
         SourceOperator messages =
             SplitOperatorFactory.createSource(
                 plan,
                 List.of(SplitOperatorFactory.BoundScan.ofFiles(plan, batch.files())),
-                job.getWorker(),
+                deployment.getWorker(),
                 builds,
                 context,
                 _ -> {})) {

@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -18,21 +19,22 @@ import org.jspecify.annotations.Nullable;
  * the views that read their results. Not thread-safe.
  */
 final class PipelineGroup implements AutoCloseable {
-  private final DeployedJob job;
-  private final StreamTask task;
+  private final LocalDeployment deployment;
+  private final Consumer<List<String>> activeOutputListener;
   private final List<StagePipeline> pipelines = new ArrayList<>();
 
-  PipelineGroup(DeployedJob job, StreamTask task) {
-    this.job = job;
-    this.task = task;
+  /** {@code activeOutputListener} gets the outputs to which the next failure is attributed. */
+  PipelineGroup(LocalDeployment deployment, Consumer<List<String>> activeOutputListener) {
+    this.deployment = deployment;
+    this.activeOutputListener = activeOutputListener;
   }
 
   /** Adds an instance of {@code node}, with the instances that read it. */
   StagePipeline addPipeline(JobGraph.Node node, int instanceIndex) {
-    task.setActiveOutputIds(List.of(node.getSpec().outputId()));
-    StagePipeline pipeline = new StagePipeline(job, node, instanceIndex);
+    activeOutputListener.accept(List.of(node.getSpec().outputId()));
+    StagePipeline pipeline = new StagePipeline(deployment, node, instanceIndex);
     pipelines.add(pipeline);
-    for (JobGraph.Edge edge : job.getGraph().getEdges(node)) {
+    for (JobGraph.Edge edge : deployment.getGraph().getEdges(node)) {
       if (edge.target().stage().head() instanceof StageHead.ViewChanges view) {
         StagePipeline reader = addPipeline(edge.target(), edge.firstIndex() + instanceIndex);
         List<Integer> columnIndexes = new ArrayList<>(view.columnIndexes());
@@ -69,7 +71,7 @@ final class PipelineGroup implements AutoCloseable {
     for (StagePipeline pipeline : pipelines) {
       steps.addAction(() ->
           results.add(
-              job.watchFailure(
+              deployment.watchFailure(
                   pipeline.getOutputId(), activateOutput(pipeline).endInterval(steps))));
     }
     CompletableFuture<Boolean> started = new CompletableFuture<>();
@@ -122,7 +124,7 @@ final class PipelineGroup implements AutoCloseable {
 
   /** Attributes the task's next failure to the output of {@code pipeline}, and returns that. */
   private StagePipeline activateOutput(StagePipeline pipeline) {
-    task.setActiveOutputIds(List.of(pipeline.getOutputId()));
+    activeOutputListener.accept(List.of(pipeline.getOutputId()));
     return pipeline;
   }
 }

@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class ProgressReporter {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final DeployedJob job;
+  private final LocalDeployment deployment;
   private final KeyGroupId task;
   private long lastReportNanos = System.nanoTime();
   private @Nullable CompletableFuture<Boolean> blockedTimer;
   private CompletableFuture<?> acknowledgement = CompletableFuture.completedFuture(true);
 
-  ProgressReporter(DeployedJob job, KeyGroupId task) {
-    this.job = job;
+  ProgressReporter(LocalDeployment deployment, KeyGroupId task) {
+    this.deployment = deployment;
     this.task = task;
   }
 
@@ -39,14 +39,14 @@ final class ProgressReporter {
     }
     if (acknowledgement.isDone() && System.nanoTime() - lastReportNanos > REPORT_INTERVAL_NANOS) {
       lastReportNanos = System.nanoTime();
-      job.sendReport(new StreamReport.CheckpointProgressed(job.getEpoch(), task));
+      deployment.sendReport(new StreamReport.CheckpointProgressed(deployment.getId(), task));
     }
   }
 
   /** Sends a report if one is due, and returns the timer of the next one. */
   CompletableFuture<?> recordWait() {
     if (blockedTimer != null && blockedTimer.isDone()) {
-      job.sendReport(new StreamReport.KeyGroupBlocked(job.getEpoch(), task));
+      deployment.sendReport(new StreamReport.KeyGroupBlocked(deployment.getId(), task));
       blockedTimer = null;
     }
     if (blockedTimer == null) {

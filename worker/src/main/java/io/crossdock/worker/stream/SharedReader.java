@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.connectors.json.JsonDecoder;
@@ -39,9 +41,6 @@ import org.jspecify.annotations.Nullable;
  * not the decoder. Not thread-safe.
  */
 final class SharedReader implements AutoCloseable {
-  /** Merging two readers delays the one that is ahead by at most this many records. */
-  private static final long MAX_MERGE_DISTANCE = 100_000;
-
   /** The chunk, its decompressed batch and its decoded columns, as a multiple of the chunk. */
   private static final int CHUNK_COPY_COUNT = 4;
 
@@ -66,7 +65,7 @@ final class SharedReader implements AutoCloseable {
       List<EventPipeline> pipelines, List<String> columnNames, RecordDecoder decoder) {}
 
   private final List<EventPipeline> pipelines;
-  private final List<String> outputIds;
+  private List<String> outputIds;
   private final List<DecodingGroup> groups;
   private final TopicReader reader;
   private final MemoryReservation memory;
@@ -76,13 +75,13 @@ final class SharedReader implements AutoCloseable {
   private boolean isCancelled;
 
   /** A bounded reader returns only the records that the topic has now. */
-  SharedReader(DeployedJob job, List<EventPipeline> pipelines, boolean isBounded) {
+  SharedReader(LocalDeployment deployment, List<EventPipeline> pipelines, boolean isBounded) {
     this.isBounded = isBounded;
 
-    memory = job.getWorker().memoryPool().createReservation(MemoryClass.STREAM);
-    this.pipelines = pipelines;
+    memory = deployment.getWorker().memoryPool().createReservation(MemoryClass.STREAM);
+    this.pipelines = new ArrayList<>(pipelines);
     String sourceId = pipelines.getFirst().getSourceId();
-    SourceDefinition source = requireNonNull(job.getDeploy().sources().get(sourceId));
+    SourceDefinition source = requireNonNull(deployment.getDeploy().sources().get(sourceId));
     outputIds = pipelines.stream().map(EventPipeline::getOutputId).toList();
     groups =
         pipelines.stream()
@@ -96,8 +95,7 @@ final class SharedReader implements AutoCloseable {
                     Collectors.toList()))
             .values()
             .stream()
-            .map(members -> createGroup(members, source))
-            .toList();
+            .map(members -> createGroup(members, source)).collect(Collectors.toCollection(ArrayList::new));
     Map<Integer, LogPosition> startPositions = new HashMap<>();
     Map<Integer, Long> schemaFingerprints = new HashMap<>();
     for (EventPipeline pipeline : pipelines) {
@@ -117,9 +115,9 @@ final class SharedReader implements AutoCloseable {
             .orElse(null);
     reader =
         new TopicReader(
-            new SecretCipher(job.getWorker().config().nodeSecret()).decryptOptions(source),
+            new SecretCipher(deployment.getWorker().config().nodeSecret()).decryptOptions(source),
             topicId,
-            partitionId -> job.isLocalPartition(sourceId, partitionId),
+            partitionId -> deployment.isLocalPartition(sourceId, partitionId),
             startPositions,
             schemaFingerprints,
             isBounded);
@@ -133,16 +131,33 @@ final class SharedReader implements AutoCloseable {
     return reader.isReachable();
   }
 
-  /** Returns the progress of each output at the barrier that precedes the interval {@code next}. */
-  List<StreamReport.OutputProgress> takeProgress(
-      CheckpointInterval next, EndOffsetMonitor monitor) {
+  /** Returns the progress of one output at the barrier that precedes the interval {@code next}. */
+  StreamReport.OutputProgress takeProgress(
+      EventPipeline pipeline, CheckpointInterval next, EndOffsetMonitor monitor) {
     monitor.updateLeaders(reader);
-    ConfirmedEnds ends = monitor.getConfirmedEnds();
-    return pipelines.stream()
-        .map(pipeline ->
-            pipeline.takeProgress(
-                next, reader.getPartitionCount(), ends, reader.getTombstoneRetentionMillis()))
-        .toList();
+    return pipeline.takeProgress(
+        next,
+        reader.getPartitionCount(),
+        monitor.getConfirmedEnds(),
+        reader.getTombstoneRetentionMillis());
+  }
+
+  /**
+   * Stops serving {@code removed}. Returns false if the reader can be behind all remaining outputs,
+   * which must not fail for the records that only a removed one needed.
+   */
+  boolean removePipelines(Set<EventPipeline> removed) {
+    Set<OffsetTracker.ReadPosition> removedPositions =
+        pipelines.stream()
+            .filter(removed::contains)
+            .map(EventPipeline::getReadPosition)
+            .collect(Collectors.toCollection(HashSet::new));
+    pipelines.removeAll(removed);
+    groups.forEach(group -> group.pipelines().removeAll(removed));
+    groups.removeIf(group -> group.pipelines().isEmpty());
+    outputIds = pipelines.stream().map(EventPipeline::getOutputId).toList();
+    pipelines.forEach(pipeline -> removedPositions.remove(pipeline.getReadPosition()));
+    return removedPositions.isEmpty();
   }
 
   boolean isBounded() {
@@ -195,11 +210,7 @@ final class SharedReader implements AutoCloseable {
                 members.stream().flatMap(pipeline -> pipeline.getColumnNames().stream()))
             .distinct()
             .toList();
-    return new DecodingGroup(members, columnNames, new RecordDecoder(declared, columnNames));
-  }
-
-  List<EventPipeline> getPipelines() {
-    return pipelines;
+    return new DecodingGroup(new ArrayList<>(members), columnNames, new RecordDecoder(declared, columnNames));
   }
 
   List<String> getOutputIds() {
@@ -253,17 +264,6 @@ final class SharedReader implements AutoCloseable {
 
   @Nullable CompletableFuture<?> getBlockingFuture() {
     return reader.getBlockingFuture();
-  }
-
-  /** Returns true if one reader could serve the outputs of both without a noticeable delay. */
-  boolean isNear(SharedReader other) {
-    OffsetTracker.ReadPosition position = pipelines.getFirst().getReadPosition();
-    return !isBounded
-        && !other.isBounded
-        && pipelines.getFirst().getSourceId().equals(other.pipelines.getFirst().getSourceId())
-        && Stream.concat(pipelines.stream(), other.pipelines.stream())
-            .allMatch(
-                pipeline -> pipeline.getReadPosition().getDistance(position) <= MAX_MERGE_DISTANCE);
   }
 
   @Override

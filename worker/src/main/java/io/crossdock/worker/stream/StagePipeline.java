@@ -64,7 +64,7 @@ final class StagePipeline implements AutoCloseable {
   /** The files that one interval appends. */
   private record IntervalFiles(SinkAppender rows, ErrorAppender errors) {}
 
-  private final DeployedJob job;
+  private final LocalDeployment deployment;
   private final OutputSpec spec;
   private final PlanNode plan;
   private final List<Column> inputColumns;
@@ -84,18 +84,18 @@ final class StagePipeline implements AutoCloseable {
   private @Nullable IntervalFiles files;
   private CheckpointInterval interval;
 
-  StagePipeline(DeployedJob job, JobGraph.Node node, int instanceIndex) {
-    this.job = job;
+  StagePipeline(LocalDeployment deployment, JobGraph.Node node, int instanceIndex) {
+    this.deployment = deployment;
     spec = node.getSpec();
-    interval = job.getDeploy().interval();
+    interval = deployment.getDeploy().interval();
     StreamStage stage = node.stage();
     inputColumns = StreamPlan.findLeaf(stage.transform()).getOutputColumns();
     outputIndexes = IntStream.range(0, stage.transform().getOutputColumns().size()).toArray();
     isWeighted = stage.hasWeightedHead();
     readsCheckpointId = stage.readsCheckpointId();
     appendsRows = spec.plan().isFinal(stage) && !spec.maintainsTable(stage);
-    context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
-    for (JobGraph.Edge edge : job.getGraph().getEdges(node)) {
+    context = deployment.createContext(WorkloadClass.STREAM, spec.plan().context());
+    for (JobGraph.Edge edge : deployment.getGraph().getEdges(node)) {
       if (edge.target().stage().head() instanceof StageHead.Keyed) {
         receivers.add(openReceiver(edge, instanceIndex));
       }
@@ -106,7 +106,7 @@ final class StagePipeline implements AutoCloseable {
         appendsRows && stage.weight() == null && !StreamOperators.keepsRowOrder(stage.transform());
     hasOriginColumn = canExpire || restoresOrder;
     plan = hasOriginColumn ? StreamOperators.addOriginColumn(stage.transform()) : stage.transform();
-    joinTables = new JoinTables(job.getWorker(), plan, context, instanceIndex == 0);
+    joinTables = new JoinTables(deployment.getWorker(), plan, context, instanceIndex == 0);
     operators =
         new IsolatingPipeline(
             this::createOperators,
@@ -141,19 +141,19 @@ final class StagePipeline implements AutoCloseable {
     }
     files =
         new IntervalFiles(
-            new SinkAppender(job.getWorker(), getIntervalTarget(spec.table()), context),
+            new SinkAppender(deployment.getWorker(), getIntervalTarget(spec.table()), context),
             new ErrorAppender(
-                job.getWorker(),
+                deployment.getWorker(),
                 spec,
                 getIntervalTarget(spec.errorTable()),
                 context,
-                job.getDeploy().clusterVersion() >= VersionRange.VERSION_5));
+                deployment.getDeploy().clusterVersion() >= VersionRange.VERSION_5));
     List<CheckpointInterval.JoinedTable> tables =
         next.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))
             .toList();
     // A join with constant rows has no table, and loads only in the first interval.
-    if (!tables.isEmpty() || next.checkpointId() == job.getDeploy().interval().checkpointId()) {
+    if (!tables.isEmpty() || next.checkpointId() == deployment.getDeploy().interval().checkpointId()) {
       joinTables.setNewTables(tables, next.checkpointId());
     }
   }
@@ -263,16 +263,15 @@ final class StagePipeline implements AutoCloseable {
     ChannelFormat format =
         KeyedOperators.createChannelFormat(spec, edge.target().stage(), edge.inputIndex());
     long maxTableBytes =
-        Math.clamp(job.getWorker().memoryPool().getCapacityBytes() / 64, 1L << 20, 32L << 20);
+        Math.clamp(deployment.getWorker().memoryPool().getCapacityBytes() / 64, 1L << 20, 32L << 20);
     List<OutputChannel> channels =
-        job.openChannels(edge.target(), edge.firstIndex() + instanceIndex, format.types());
+        deployment.openChannels(edge.target(), edge.firstIndex() + instanceIndex, format.types());
     return new Receiver(format, new KeyedSender(format, channels, context, maxTableBytes));
   }
 
   private WriteTarget getIntervalTarget(WriteTarget table) {
     return table.withDirectory(
-        job.getPacks()
-            .resolveDirectory(
+        deployment.resolveDirectory(
                 getOutputId(),
                 interval.checkpointId(),
                 spec.getSourceDirectory(table.directory(), interval.checkpointId())));

@@ -11,14 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** A task that runs until it is cancelled. It creates its resources in its first quantum. */
+/** A task that can wait for several events. It creates its resources in its first quantum. */
 abstract class StreamTask implements CooperativeTask {
-  private final AtomicReference<StreamCommand.@Nullable TriggerCheckpoint> trigger =
-      new AtomicReference<>();
+  
   private final AtomicReference<CompletableFuture<Void>> wakeup =
       new AtomicReference<>(new CompletableFuture<>());
   private volatile boolean isInQuantum;
-  private volatile long triggerNanos = System.nanoTime();
+  
   private List<String> activeOutputIds = List.of();
   private boolean isOpen;
   private long cpuNanos;
@@ -41,13 +40,6 @@ abstract class StreamTask implements CooperativeTask {
     activeOutputIds = outputIds;
   }
 
-  /** Thread-safe. */
-  final void postTrigger(StreamCommand.TriggerCheckpoint command) {
-    triggerNanos = System.nanoTime();
-    trigger.set(command);
-    wakeUp();
-  }
-
   /** Returns whether a quantum is running or has thrown. Thread-safe. */
   final boolean isInQuantum() {
     return isInQuantum;
@@ -56,15 +48,6 @@ abstract class StreamTask implements CooperativeTask {
   /** Ends the current or next wait. Thread-safe. */
   final void wakeUp() {
     requireNonNull(wakeup.get()).complete(null);
-  }
-
-  final StreamCommand.@Nullable TriggerCheckpoint takeTrigger() {
-    return trigger.getAndSet(null);
-  }
-
-  /** Returns the time since the latest trigger arrived. */
-  final long measureTriggerDelayNanos() {
-    return System.nanoTime() - triggerNanos;
   }
 
   /** Returns the time of the quanta that have ended since the previous call. */
@@ -90,7 +73,7 @@ abstract class StreamTask implements CooperativeTask {
     do {
       blockers.clear();
       madeProgress = makeProgress(blockers);
-    } while (madeProgress && System.nanoTime() - deadlineNanos < 0);
+    } while (madeProgress && !isFinished() && System.nanoTime() - deadlineNanos < 0);
     cpuNanos += System.nanoTime() - startNanos;
     isInQuantum = false;
     blockers.add(signal);
@@ -100,7 +83,7 @@ abstract class StreamTask implements CooperativeTask {
   }
 
   @Override
-  public final boolean isFinished() {
+  public boolean isFinished() {
     return false;
   }
 

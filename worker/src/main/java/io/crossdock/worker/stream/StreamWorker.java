@@ -67,37 +67,31 @@ public final class StreamWorker implements AutoCloseable {
     if (job.epoch() < minimumEpoch) {
       return;
     }
-    DeployedJob deployed = jobs.get(job.jobId());
+    DeployedJob current = jobs.get(job.jobId());
+    DeployedJob deployed = current != null && current.getEpoch().equals(job) ? current : null;
     switch (command) {
       case StreamCommand.Stop _ -> {
         minimumEpochs.put(job.jobId(), job.epoch() + 1);
         stopJob(job.jobId());
       }
-      case StreamCommand.Deploy deploy -> {
-        minimumEpochs.put(job.jobId(), job.epoch());
-        stopJob(job.jobId());
-        DeployedJob started = new DeployedJob(context, deploy, master);
-        jobs.put(job.jobId(), started);
-        started.startTasks(budget);
+      case StreamCommand.StartDeployments start -> {
+        if (deployed == null) { minimumEpochs.put(job.jobId(), job.epoch()); stopJob(job.jobId()); } jobs.computeIfAbsent(job.jobId(), _ -> new DeployedJob(context, start.deployments().getFirst(), master)).startDeployments(start.deployments(), budget);
         if (watchedConnections.add(master)) {
           master.getCloseFuture().thenRun(() -> removeMaster(master));
         }
       }
-      case StreamCommand.TriggerCheckpoint trigger -> {
-        if (deployed != null && deployed.getEpoch().equals(job)) {
+      case StreamCommand.StopDeployment stop when deployed != null -> deployed.stopDeployment(stop);
+      case StreamCommand.TriggerCheckpoint trigger when deployed != null ->
           deployed.triggerCheckpoint(trigger);
-        }
-      }
-      case StreamCommand.PublishMessages publication -> {
-        if (deployed != null && deployed.getEpoch().equals(job)) {
-          deployed.publishMessages(publication);
-        }
-      }
-      case StreamCommand.CompactFiles compaction -> {
-        if (deployed != null && deployed.getEpoch().equals(job)) {
-          deployed.startCompaction(compaction);
-        }
-      }
+      case StreamCommand.PublishMessages publication when deployed != null ->
+          deployed
+              .findDeployment(publication.deploymentNumber())
+              .ifPresent(deployment -> deployment.publishMessages(publication));
+      case StreamCommand.CompactFiles compaction when deployed != null ->
+          deployed
+              .findDeployment(compaction.deploymentNumber())
+              .ifPresent(deployment -> deployment.startCompaction(compaction));
+      default -> {}
     }
   }
 

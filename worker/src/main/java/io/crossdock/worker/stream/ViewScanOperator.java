@@ -28,22 +28,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class ViewScanOperator implements KeyedOperator {
   private final SharedJoinBuilds builds;
-  private final DeployedJob job;
+  private final LocalDeployment deployment;
   private final JobGraph.Node node;
   private final ViewSink sink;
   private final TaskContext context;
   private SourceOperator rows;
 
-  ViewScanOperator(DeployedJob job, JobGraph.Node node, ViewSink sink, TaskContext context) {
+  ViewScanOperator(LocalDeployment deployment, JobGraph.Node node, ViewSink sink, TaskContext context) {
     this.sink = sink;
-    this.job = job;
+    this.deployment = deployment;
     this.node = node;
     this.context = context;
     builds = new SharedJoinBuilds(context::createReservation);
     rows =
         openScans(
             Stream.concat(
-                node.output().viewScans().stream(), selectTableScans(job.getDeploy().interval())));
+                node.output().viewScans().stream(), selectTableScans(deployment.getDeploy().interval())));
   }
 
   /** Requires that the previous step has finished. */
@@ -53,7 +53,7 @@ final class ViewScanOperator implements KeyedOperator {
   }
 
   private Stream<ViewScan> selectTableScans(CheckpointInterval interval) {
-    StreamCommand.Deploy deploy = job.getDeploy();
+    StreamCommand.Deploy deploy = deployment.getDeploy();
     return interval.tableChanges().getOrDefault(node.getSpec().outputId(), List.of()).stream()
         .map(scan -> scan.selectShare(deploy.workerIndex(), deploy.workers().size()));
   }
@@ -73,7 +73,7 @@ final class ViewScanOperator implements KeyedOperator {
     return SplitOperatorFactory.createSource(
         plan,
         List.of(SplitOperatorFactory.BoundScan.ofFiles(plan, files)),
-        job.getWorker(),
+        deployment.getWorker(),
         builds,
         context,
         _ -> {});

@@ -38,7 +38,7 @@ import org.roaringbitmap.BitSetUtil;
 final class ViewWriter implements ViewSink {
 
   private final WorkerContext worker;
-  private final CheckpointPacks packs;
+  private final LocalDeployment deployment;
   private final OutputSpec spec;
   private final Supplier<ErrorAppender> errors;
   private final Map<Commit, FileChanges> changesByCommit = new HashMap<>();
@@ -46,13 +46,13 @@ final class ViewWriter implements ViewSink {
 
   private record Commit(Table table, long checkpointId) {}
 
-  ViewWriter(DeployedJob job, OutputSpec spec, Supplier<ErrorAppender> errors) {
+  ViewWriter(LocalDeployment deployment, OutputSpec spec, Supplier<ErrorAppender> errors) {
     this.errors = errors;
 
     this.spec = spec;
-    worker = job.getWorker();
-    packs = job.getPacks();
-    firstUnreportedId = job.getDeploy().interval().checkpointId();
+    worker = deployment.getWorker();
+    this.deployment = deployment;
+    firstUnreportedId = deployment.getDeploy().interval().checkpointId();
   }
 
   @Override
@@ -74,7 +74,7 @@ final class ViewWriter implements ViewSink {
 
   @Override
   public String resolveDirectory(String directory, long checkpointId) {
-    return packs.resolveDirectory(spec.outputId(), checkpointId, directory);
+    return deployment.resolveDirectory(spec.outputId(), checkpointId, directory);
   }
 
   @Override

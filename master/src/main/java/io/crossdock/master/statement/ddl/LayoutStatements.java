@@ -53,7 +53,7 @@ public final class LayoutStatements {
         StreamCatalog.OUTPUTS,
         sink.getId(),
         sink.withSpec(sink.spec().withTable(updateTarget(sink, columns, version))));
-    StreamJobs.advanceEpoch(view, sink.spec().jobId());
+    
   }
 
   /** A sink writes the leading columns of its table: those that existed when it was created. */

@@ -16,7 +16,7 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.StreamService;
-import io.crossdock.streaming.checkpoint.RestartThrottle;
+
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicInspector;
 import io.crossdock.vector.QueryException;
@@ -42,7 +42,7 @@ public final class StagedStatement {
 
   private final MasterContext master;
   private final TopicInspector topics;
-  private final RestartThrottle restartThrottle;
+  
   private final CopiedTables copiedTables;
   private final String newObjectId;
   private final PublicationWait publicationWait;
@@ -50,7 +50,7 @@ public final class StagedStatement {
   private final Map<TableRequest, CreatedTable> createdTables = new HashMap<>();
   private final Map<SourceDefinition, SourceOffsets> startOffsets = new HashMap<>();
   private final Map<SourceOffsets, SourceOffsets> offsetsAfterSkip = new HashMap<>();
-  private List<String> restartedJobIds = List.of();
+  
   private @Nullable Map<String, String> startupOptions;
   private @Nullable String sinkClusterId;
   private @Nullable Boolean isUnusedTopic;
@@ -58,7 +58,7 @@ public final class StagedStatement {
   public StagedStatement(MasterContext master, StreamService streams, CopiedTables copiedTables) {
     this.master = master;
     topics = streams.getTopicInspector();
-    restartThrottle = streams.getRestartThrottle();
+    
     this.copiedTables = copiedTables;
     newObjectId = master.ownership().generateJobId();
     publicationWait = new PublicationWait(master.log());
@@ -66,8 +66,7 @@ public final class StagedStatement {
 
   /**
    * Stages {@code change}, which calls {@link #stageStatement}. If it drops a Kafka sink that is
-   * still publishing, it is staged again after the publication. It can then wait for a checkpoint
-   * of each job that its commit restarts.
+   * still publishing, it is staged again after the publication.
    */
   public void stageChange(
       SqlTransaction transaction, Consumer<MetadataTransaction> change, Cancellation cancellation) {
@@ -84,7 +83,7 @@ public final class StagedStatement {
         transaction.refreshView();
       }
     }
-    restartedJobIds.forEach(jobId -> restartThrottle.waitForRestart(jobId, cancellation));
+    
   }
 
   /**
@@ -98,7 +97,7 @@ public final class StagedStatement {
   public String stageStatement(ParsedStatement statement, StatementContext context) {
     String commandTag = new StreamStatements(master, this, context).stageStatement(statement);
     StreamCatalog.trackInputNames(context.getTransaction());
-    restartedJobIds = context.getTransaction().listWrittenKeys(JobLease.KEYSPACE);
+    
     return commandTag;
   }
 

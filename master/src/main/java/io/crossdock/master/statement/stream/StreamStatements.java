@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metastore.stream.OutputCounters;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -50,9 +51,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Stages one statement about a source, materialized view or sink. A statement that changes what a
- * job runs also advances the job's epoch, which aborts the checkpoint in progress and starts a new
- * coordinator.
+ * Stages one statement about a source, materialized view or sink. The coordinator restarts each
+ * output whose entry it writes. A change of a source, and a merge or split of jobs, restart the job.
  */
 final class StreamStatements {
 
@@ -271,6 +271,7 @@ final class StreamStatements {
   }
 
   private void removeJob(String jobId) {
+ StreamCatalog.discardUncommittedPacks(transaction, jobId);
     transaction.remove(StreamCatalog.PROGRESS, jobId);
     transaction.remove(JobLease.KEYSPACE, jobId);
   }
@@ -352,8 +353,8 @@ final class StreamStatements {
       transaction.remove(DroppedSinkColumns.KEYSPACE, output.getId());
     }
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
-    StreamJobs.advanceEpoch(transaction, output.spec().jobId());
-    StreamJobs.regroupOutputs(transaction);
+    transaction.remove(OutputCounters.KEYSPACE, output.getId());
+ StreamJobs.regroupOutputs(transaction);
     if (output.spec().plan().readsOnlyTables()) {
       removeJob(output.getId());
     }
@@ -535,7 +536,7 @@ final class StreamStatements {
     FailedJoins.cancelResume(transaction, output.tableId());
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
     transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
-    StreamJobs.advanceEpoch(transaction, output.spec().jobId());
+    
   }
 
   /**
