@@ -68,8 +68,10 @@ class CheckpointCoordinatorTest {
 
   private boolean stallsSourceTask;
 
-  /** The time after the start of each epoch at which the view fails. */
+  /** The time after each start of the view at which it fails. */
   private long failurePeriodMillis = Long.MAX_VALUE;
+
+  private long viewStartMillis;
 
   private SqlState failureState = SqlState.OUT_OF_MEMORY;
 
@@ -366,13 +368,13 @@ class CheckpointCoordinatorTest {
               tables,
               Runnable::run,
               history);
-      long epochStartMillis = nowMillis;
+      
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
           && nowMillis < endMillis) {
         nowMillis = Math.min(endMillis, coordinator.getDeadlineMillis());
         workers.setRecordMillis(START_MILLIS + nowMillis + kafkaClockOffset.toMillis());
         coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
-        if (nowMillis - epochStartMillis >= failurePeriodMillis) {
+        if (nowMillis - viewStartMillis >= failurePeriodMillis) {
           workers.failTask(WORKER, failureState);
         }
         if (hidesStateFiles) {
@@ -441,7 +443,7 @@ class CheckpointCoordinatorTest {
       }
       if (command instanceof StreamCommand.StartDeployments start) {
  start.deployments().stream().filter(deploy -> deploy.outputs().getFirst().spec().outputId().equals("view"))
- .forEach(deploy -> restoredViewClocks.add(deploy.interval().getNowMicros("view"))); }
+ .forEach(deploy -> { viewStartMillis = nowMillis; restoredViewClocks.add(deploy.interval().getNowMicros("view")); }); }
       workers.handleCommand(worker, command, reports::add);
     }
   }
