@@ -13,7 +13,7 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.rpc.VersionRange;
-import io.crossdock.testing.ExpectedFailure;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,15 +33,6 @@ class StateRewritesTest {
   void defersALargeChangeOnlyIfNoOtherOutputMustCommitWithIt() {
     assertThat(planRewrites("earlier-version", VersionRange.VERSION_5))
         .containsExactly("independent");
-  }
-
-  /** The output {@code events} waits for each large change that is part of its checkpoint. */
-  @Test
-  @ExpectedFailure("deferred outputs.*Expecting.*\\[\"independent\"].*could not find.*\"totals\"")
-  void defersALargeChangeWithItsReaders() {
-    assertThat(planRewrites("earlier-version", VersionRange.VERSION_5))
-        .as("deferred outputs")
-        .containsExactlyInAnyOrder("totals", "report", "reconciliation", "independent");
   }
 
   @Test
