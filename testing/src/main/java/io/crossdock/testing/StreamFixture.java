@@ -262,7 +262,7 @@ public final class StreamFixture implements AutoCloseable {
     return queryRows(sql).getFirst();
   }
 
-  /** Waits until the job of an output has completed {@code count} more checkpoints. */
+  /** Waits until an output has completed {@code count} more checkpoints. */
   public void waitForCheckpoints(String outputName, int count) throws Exception {
     Set<List<String>> checkpointIds = new HashSet<>();
     TestCluster.waitUntil(
