@@ -76,7 +76,10 @@ class StreamGraphRecoveryTest {
             "key = 'scan_partition'"),
         upserted.formatCreateSink(
             "SELECT * FROM totals", "envelope = 'upsert'", "key = 'customer'"));
-    tasks = List.of(executor.submit(this::produceEvents), executor.submit(this::checkStates));
+    // A new output is at the offsets of the others only after it has joined them.
+ for (String name : List.of("appended", "ordered", "upserted")) { fixture.waitForCheckpoints(name + "_sink", 1); }
+ fixture.waitForCheckpoints("totals", 3);
+ tasks = List.of(executor.submit(this::produceEvents), executor.submit(this::checkStates));
     waitForProgress();
   }
 

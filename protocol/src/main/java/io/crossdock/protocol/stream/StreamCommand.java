@@ -88,8 +88,12 @@ public sealed interface StreamCommand {
    */
   record TriggerCheckpoint(JobEpoch job, List<Barrier> barriers) implements StreamCommand {}
 
-  /** The end of one deployment's interval. */
-  record Barrier(int deploymentNumber, long checkpointId, CheckpointInterval nextInterval) {}
+  /**
+ * The end of one deployment's interval.
+ *
+ * @param isAttached whether the others should wait through a short delay of it
+ */
+ record Barrier(int deploymentNumber, long checkpointId, CheckpointInterval nextInterval, boolean isAttached) {}
 
   /**
    * Rewrites each list of {@code fileGroups}, whose files are in one table partition, as one file.

@@ -383,8 +383,7 @@ public final class CheckpointCoordinator {
 
   private void triggerCheckpoint() {
     long startMillis = getNowMillis();
-    List<RunningDeployment> idle = deployments.list(RunningDeployment::isIdle);
-    markLaggingDeployments();
+    List<RunningDeployment> idle = deployments.list(RunningDeployment::isIdle); markLaggingDeployments(idle);
     if (idle.stream().anyMatch(deployment -> deployment.getPlan().readsTables())) {
       var _ = log.readSnapshot();
     }
@@ -406,8 +405,12 @@ public final class CheckpointCoordinator {
     errors.values().forEach(this::handleOutputFailure);
   }
 
-  private void markLaggingDeployments() {
-    deployments.list(RunningDeployment::isWaitingForTasks).forEach(RunningDeployment::markLagging);
+  /** An attached deployment lags only if another attached one goes {@code ahead} of it. */
+  private void markLaggingDeployments(List<RunningDeployment> ahead) {
+    boolean hasAttached = ahead.stream().anyMatch(RunningDeployment::isAttached);
+    deployments
+        .list(deployment -> deployment.isWaitingForTasks() && (hasAttached || !deployment.isAttached()))
+        .forEach(deployment -> deployment.markLagging(getNowMillis()));
   }
 
   private void handleReport(StreamReport report) {
@@ -448,7 +451,7 @@ public final class CheckpointCoordinator {
   private void commitCheckpoint() {
     List<RunningDeployment> acknowledged = deployments.list(RunningDeployment::isAcknowledged);
     boolean isPartial = acknowledged.size() < deployments.getAll().size();
-    markLaggingDeployments();
+    markLaggingDeployments(acknowledged);
     Map<SourceDefinition, OptionalInt> partitionCounts = new HashMap<>();
     List<String> advancedOutputIds = new ArrayList<>();
     for (RunningDeployment deployment : acknowledged) {
@@ -510,7 +513,10 @@ public final class CheckpointCoordinator {
       List<RunningDeployment> acknowledged, List<StreamReport.KeyGroupCheckpointed> keyGroups) {
     List<StreamOutput> outputs =
         acknowledged.stream().flatMap(deployment -> deployment.listCommittingOutputs().stream()).toList();
-    outputs.forEach(output -> history.recordOutputCheckpoint(output.getId()));
+    CheckpointSchedule.recordDelays(acknowledged, getNowMillis());
+    for (RunningDeployment deployment : acknowledged) {
+      deployment.listCommittingOutputs().forEach(output -> history.recordOutputCheckpoint(output.getId(), deployment.isAttached()));
+    }
     Map<RunningDeployment, PendingCheckpoint> committed = new LinkedHashMap<>();
     acknowledged.forEach(deployment -> committed.put(deployment, deployment.finishCheckpoint()));
     committed.values().stream()

@@ -1,67 +1,104 @@
 package io.crossdock.streaming.checkpoint;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Collection;
 /**
  * When the deployments of a job get a barrier, and when they commit. Those that are about equally
- * fast do both together, so they stay at equal offsets and share one log entry. None waits long for
- * a slower one. See journal/independent-outputs.md.
+ * fast do both together, so they stay at equal offsets and share one log entry. They wait long only
+ * for an {@linkplain Attachment attached} one. See journal/independent-outputs.md.
  *
  * @param triggerMillis the monotonic time at which the idle deployments get a barrier
  * @param commitMillis that at which the acknowledged ones commit
  * @param timeoutMillis that at which a checkpoint has stalled
  */
 record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMillis) {
-  /** The longest wait of a fast deployment for another, before its barrier and before its commit. */
-  static final long MAX_WAIT_MILLIS = 500;
+  /** The wait for a deployment that should finish soon, before a barrier and before a commit. */
+  static final long WAIT_MILLIS = 500;
+
+  /** A delay up to this costs an attached deployment none of its budget. */
+  private static final long FREE_DELAY_MILLIS = 1000;
+
+  /** The deployments that are ready for a barrier, or for the commit. */
+  private static final class ReadySet {
+    long readyMillis = Long.MAX_VALUE;
+    long durationMillis = Long.MAX_VALUE;
+    boolean hasAttached;
+
+    void addDeployment(RunningDeployment deployment, long ownDurationMillis) {
+      durationMillis = Math.min(durationMillis, ownDurationMillis);
+      hasAttached |= deployment.isAttached();
+    }
+
+    /**
+     * Returns the time at which they stop waiting for {@code pending}. Those that are slow
+     * themselves wait for half of their own duration.
+     */
+    long findEndMillis(List<RunningDeployment> pending, long nowMillis) {
+      if (readyMillis == Long.MAX_VALUE) {
+        return readyMillis;
+      }
+      long waitEndMillis = readyMillis + Math.max(WAIT_MILLIS, durationMillis / 2);
+      long endMillis = readyMillis;
+      for (RunningDeployment deployment : pending) {
+        long expectedMillis = deployment.getTriggerMillis() + deployment.getLastDurationMillis();
+        if (hasAttached && deployment.isAttached()) {
+          endMillis = Math.max(endMillis, readyMillis + getFreeDelayMillis(durationMillis) + deployment.getAttachment().getBudgetMillis());
+        } else if (expectedMillis <= waitEndMillis && (!deployment.isLagging() || nowMillis < expectedMillis)) {
+          endMillis = Math.max(endMillis, waitEndMillis);
+        }
+      }
+      return endMillis;
+    }
+  }
 
   static CheckpointSchedule compute(Collection<RunningDeployment> deployments, long nowMillis) {
-    long dueMillis = Long.MAX_VALUE;
-    long idleDurationMillis = Long.MAX_VALUE;
-    long acknowledgedMillis = Long.MIN_VALUE;
-    long acknowledgedDurationMillis = Long.MAX_VALUE;
+    ReadySet idle = new ReadySet();
+    ReadySet acknowledged = new ReadySet();
+    List<RunningDeployment> pending = new ArrayList<>();
+    long lastReportMillis = Long.MIN_VALUE;
     long timeoutMillis = Long.MAX_VALUE;
     for (RunningDeployment deployment : deployments) {
       if (deployment.isIdle()) {
-        dueMillis = Math.min(dueMillis, Math.max(deployment.getDueMillis(), deployment.getReportMillis()));
-        idleDurationMillis = Math.min(idleDurationMillis, deployment.getLastDurationMillis());
+        idle.addDeployment(deployment, deployment.getLastDurationMillis());
+        idle.readyMillis = Math.min(idle.readyMillis, Math.max(deployment.getDueMillis(), deployment.getReportMillis()));
       } else if (deployment.isAcknowledged()) {
-        acknowledgedMillis = Math.max(acknowledgedMillis, deployment.getReportMillis());
-        acknowledgedDurationMillis =
-            Math.min(acknowledgedDurationMillis, deployment.getReportMillis() - deployment.getTriggerMillis());
+        acknowledged.addDeployment(deployment, deployment.getReportMillis() - deployment.getTriggerMillis());
+        lastReportMillis = Math.max(lastReportMillis, deployment.getReportMillis());
+        acknowledged.readyMillis = lastReportMillis;
       } else {
+        pending.add(deployment);
         timeoutMillis = Math.min(timeoutMillis, deployment.getTimeoutMillis());
       }
     }
-    long commitMillis =
-        acknowledgedMillis == Long.MIN_VALUE
-            ? Long.MAX_VALUE
-            : addWait(deployments, acknowledgedMillis, acknowledgedDurationMillis, nowMillis);
-    long triggerMillis =
-        dueMillis == Long.MAX_VALUE
-            ? Long.MAX_VALUE
-            : addWait(deployments, dueMillis, idleDurationMillis, nowMillis);
-    return new CheckpointSchedule(triggerMillis, commitMillis, timeoutMillis);
+    return new CheckpointSchedule(
+        idle.findEndMillis(pending, nowMillis), acknowledged.findEndMillis(pending, nowMillis), timeoutMillis);
+  }
+
+  /** Charges each of the {@code committed} deployments the time that the others have waited for it. */
+  static void recordDelays(List<RunningDeployment> committed, long nowMillis) {
+    List<RunningDeployment> punctual =
+        committed.stream()
+            .filter(deployment -> !deployment.isLagging())
+            .sorted(Comparator.comparingLong(RunningDeployment::getReportMillis))
+            .toList();
+    for (int index = 0; index < punctual.size(); index++) {
+      RunningDeployment deployment = punctual.get(index);
+      RunningDeployment previous = punctual.get(Math.max(0, index - 1));
+      long delayMillis =
+          deployment.getReportMillis()
+              - previous.getReportMillis()
+              - getFreeDelayMillis(previous.getReportMillis() - previous.getTriggerMillis());
+      deployment.getAttachment().recordCheckpoint(delayMillis, nowMillis);
+    }
   }
 
   long getDeadlineMillis() {
     return Math.min(timeoutMillis, Math.min(triggerMillis, commitMillis));
   }
 
-  /**
-   * Returns {@code readyMillis}, or the end of a wait if a checkpoint in progress should finish by
-   * then. A deployment that is slow itself waits for up to half of its {@code durationMillis}.
-   */
-  private static long addWait(
-      Collection<RunningDeployment> deployments, long readyMillis, long durationMillis, long nowMillis) {
-    long endMillis = readyMillis + Math.max(MAX_WAIT_MILLIS, durationMillis / 2);
-    for (RunningDeployment deployment : deployments) {
-      long expectedMillis = deployment.getTriggerMillis() + deployment.getLastDurationMillis();
-      if (deployment.isWaitingForTasks()
-          && expectedMillis <= endMillis
-          && (!deployment.isLagging() || nowMillis < expectedMillis)) {
-        return endMillis;
-      }
-    }
-    return readyMillis;
+  private static long getFreeDelayMillis(long durationMillis) {
+    return Math.max(FREE_DELAY_MILLIS, durationMillis / 2);
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -166,6 +167,7 @@ final class Deployments {
     Map<String, Map<KeyGroupId, Integer>> assignments = assignKeyGroups(starts);
     List<List<StreamCommand.Deploy>> commands = new ArrayList<>();
     List<RuntimeException> failures = new ArrayList<>();
+ boolean isFirstStart = running.isEmpty();
     for (DeploymentStart start : starts) {
       if (!start.needsTasks()) {
         stoppedGroups.add(start.group());
@@ -178,7 +180,7 @@ final class Deployments {
         plan = Deployment.create(new DeploymentId(job, nextNumber++), start, workers, keyedWorkers, log, tables, nowMillis);
         CheckpointInterval interval = plan.buildInterval(log, start.firstCheckpointId(), settings);
         commands.add(plan.buildCommands(start, firstReaderIndexes, interval, packPrefix));
-        running.put(plan.id().number(), new RunningDeployment(plan, interval, dueMillis));
+        running.put(plan.id().number(), new RunningDeployment(plan, interval, dueMillis, new Attachment(isFirstStart && wasAttached(start), nowMillis)));
         LOGGER.info("Stream deployment {} runs {} outputs on {} from checkpoint {}", plan.id(), plan.outputs().size(), workers, interval.checkpointId());
       } catch (RuntimeException | StackOverflowError e) {
         Resources.closeAll(plan);
@@ -201,6 +203,14 @@ final class Deployments {
     // The start can have read a later version than the last comparison.
     examinedVersion = starts.isEmpty() ? examinedVersion : -1;
  failures.forEach(failureHandler);
+  }
+
+  /** An output that has never committed can have a long first checkpoint. */
+  private boolean wasAttached(DeploymentStart start) {
+    return start.outputs().stream()
+        .allMatch(output ->
+            !history.isDetached(output.getId())
+                && start.snapshot().get(OutputCounters.KEYSPACE, output.getId()).map(OutputCounters::lastCommitId).isPresent());
   }
 
   void startPublications(RunningDeployment deployment) {

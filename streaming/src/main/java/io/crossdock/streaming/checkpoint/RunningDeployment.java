@@ -18,6 +18,7 @@ import static java.util.Objects.requireNonNull;
  */
 final class RunningDeployment {
   private final Deployment plan;
+ private final Attachment attachment;
   private final long firstCheckpointId;
  private CheckpointInterval interval;
   private @Nullable PendingCheckpoint pending;
@@ -33,7 +34,8 @@ final class RunningDeployment {
   private long lastDurationMillis;
   private boolean isLagging;
 
-  RunningDeployment(Deployment plan, CheckpointInterval interval, long dueMillis) {
+  RunningDeployment(Deployment plan, CheckpointInterval interval, long dueMillis, Attachment attachment) {
+ this.attachment = attachment;
     this.plan = plan;
     this.interval = interval;
     this.dueMillis = dueMillis; firstCheckpointId = interval.checkpointId(); }
@@ -143,9 +145,15 @@ final class RunningDeployment {
     return isLagging;
   }
 
-  void markLagging() {
-    isLagging = true;
-  }
+  void markLagging(long nowMillis) { isLagging = true; attachment.recordLag(nowMillis); }
+
+ Attachment getAttachment() {
+ return attachment;
+ }
+
+ boolean isAttached() {
+ return attachment.isAttached();
+ }
 
   StreamCommand.Barrier startCheckpoint(
       CheckpointInterval next, long nowMillis, long intervalMillis, Duration timeout) {
@@ -165,7 +173,7 @@ final class RunningDeployment {
     dueMillis = nowMillis + intervalMillis;
     timeoutMillis = nowMillis + timeout.toMillis();
     isLagging = false;
-    return new StreamCommand.Barrier(plan.id().number(), pending.getId(), next);
+    return new StreamCommand.Barrier(plan.id().number(), pending.getId(), next, isAttached());
   }
 
   /** Returns false for an acknowledgement that the checkpoint in progress does not need. */

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.placement;
 
+import java.util.HashSet;
 import java.util.Set;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.stream.CheckpointSummary;
@@ -52,7 +53,8 @@ public final class JobHistory {
 
   /** By output id, the cause of its deployment's restart, until that commits. */
   private final Map<String, String> restartErrors = new HashMap<>();
-  private final BrokenLinks brokenLinks = new BrokenLinks();
+  private final Set<String> detachedOutputIds = new HashSet<>();
+ private final BrokenLinks brokenLinks = new BrokenLinks();
   private final Map<String, String> publicationErrors = new HashMap<>();
   private final SmallOutputs smallOutputs = new SmallOutputs();
   private final PackPolicy packPolicy = new PackPolicy();
@@ -116,7 +118,13 @@ public final class JobHistory {
     }
   }
 
-  public synchronized void recordOutputCheckpoint(String outputId) {
+  /** Returns true if the job did not wait for the output at its last checkpoint. */
+  public synchronized boolean isDetached(String outputId) {
+    return detachedOutputIds.contains(outputId);
+  }
+
+  public synchronized void recordOutputCheckpoint(String outputId, boolean isAttached) {
+    var _ = isAttached ? detachedOutputIds.remove(outputId) : detachedOutputIds.add(outputId);
     restartErrors.remove(outputId);
     if (outputFailureCounts.containsKey(outputId)
         && recoveryCheckpointCounts.merge(outputId, 1, Integer::sum) >= RECOVERY_CHECKPOINT_COUNT) {

@@ -282,7 +282,7 @@ final class KeyedTask extends StreamTask {
     CheckpointInterval first = deployment.getDeploy().interval();
     StreamCommand.Barrier command =
         node.output().isRewriting()
-            ? new StreamCommand.Barrier(deployment.getId().number(), first.checkpointId(), first)
+            ? new StreamCommand.Barrier(deployment.getId().number(), first.checkpointId(), first, false)
             : trigger.getAndSet(null);
     if (command == null) {
       return false;

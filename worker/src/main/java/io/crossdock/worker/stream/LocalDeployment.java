@@ -62,10 +62,10 @@ final class LocalDeployment {
   private int acknowledgementCount = 1;
 
   private volatile boolean isStopped;
+ private volatile boolean isAttached;
 
   /** Creates the tasks, without starting them. */
-  LocalDeployment(DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget) {
-    this.job = job;
+  LocalDeployment(DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget, boolean isAttached) { this.job = job; this.isAttached = isAttached;
     this.deploy = deploy;
     worker = job.getWorker();
     graph = new JobGraph(deploy);
@@ -158,7 +158,8 @@ final class LocalDeployment {
 
   /** Announces the reports of a checkpoint to its pack, before any task gets the barrier. */
   void prepareCheckpoint(StreamCommand.Barrier barrier) {
-    packIds.remove(barrier.checkpointId() - 1);
+    isAttached = barrier.isAttached();
+ packIds.remove(barrier.checkpointId() - 1);
     packIds.put(barrier.nextInterval().checkpointId(), barrier.nextInterval().packId());
     job.getPacks().expectReports(getPackId(barrier.checkpointId()), acknowledgementCount);
   }
@@ -207,7 +208,12 @@ final class LocalDeployment {
         .postCommand(command);
   }
 
-  boolean isStopped() {
+  /** See {@link StreamCommand.Barrier}. */
+ boolean isAttached() {
+ return isAttached;
+ }
+
+ boolean isStopped() {
     return isStopped;
   }
 

@@ -23,7 +23,10 @@ final class Subscription implements AutoCloseable {
   /** A subscription is slow once it has been busy this much longer than half of the time. */
   private static final long SLOW_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** It is fast while the same excess is below this. */
+  /** The same for an attached deployment, whose offsets should stay those of the others. */
+ private static final long ATTACHED_SLOW_DEBT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+ /** It is fast while the same excess is below this. */
   private static final long FAST_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Each change of a reader costs a Kafka client, so a slow one stays apart for this long. */
@@ -187,8 +190,7 @@ final class Subscription implements AutoCloseable {
   /** Returns true if it has been delaying the other subscriptions of its reader. */
   boolean isSlow() {
     updateDebt(blocker != null);
-    return debtNanos >= SLOW_DEBT_NANOS;
-  }
+    return debtNanos >= getSlowDebtNanos(); }
 
   boolean isFast() {
     updateDebt(blocker != null);
@@ -209,13 +211,16 @@ final class Subscription implements AutoCloseable {
     long nowNanos = System.nanoTime();
     long changeNanos = (nowNanos - debtUpdateNanos) / 2;
     debtUpdateNanos = nowNanos;
-    debtNanos = Math.clamp(debtNanos + (wasBusy ? changeNanos : -changeNanos), 0, 2 * SLOW_DEBT_NANOS);
-    if (debtNanos >= SLOW_DEBT_NANOS) {
+    debtNanos = Math.clamp(debtNanos + (wasBusy ? changeNanos : -changeNanos), 0, getSlowDebtNanos() + SLOW_DEBT_NANOS); if (debtNanos >= getSlowDebtNanos()) {
       separationEndNanos = nowNanos + SEPARATION_NANOS;
     }
   }
 
-  private void activateOutput() {
+  private long getSlowDebtNanos() {
+ return deployment.isAttached() ? ATTACHED_SLOW_DEBT_NANOS : SLOW_DEBT_NANOS;
+ }
+
+ private void activateOutput() {
     setActiveOutputIds(List.of(output.spec().outputId()));
   }
 
