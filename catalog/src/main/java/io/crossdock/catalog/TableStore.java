@@ -11,7 +11,6 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
@@ -309,11 +308,7 @@ public final class TableStore implements ScanPlanner {
    * which the warehouse is not mounted writes them to its own disk.
    */
   public void checkFilesVisible(TableChange change) {
-    checkFilesVisible(
-        Stream.concat(
-                change.addedFiles().stream().map(WrittenFile::path),
-                change.deletionVectors().stream().map(vector -> vector.location().path()))
-            .toList());
+    checkFilesVisible(change.listWrittenPaths());
   }
 
   /** Like {@link #checkFilesVisible(TableChange)}, for any files in the warehouse. */

@@ -86,6 +86,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,6 +100,9 @@ public final class MasterServer implements AutoCloseable {
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(500);
   private static final int EVENT_LOOP_COUNT = 4;
   private static final int SNAPSHOT_INTERVAL = 1_000;
+
+  /** The masters of one JVM share its loaded classes and compiled code. */
+  private static final AtomicBoolean HAS_WARMED_UP = new AtomicBoolean();
 
   private final MasterConfig config;
   private final NettyTransport transport;
@@ -137,10 +141,12 @@ public final class MasterServer implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.transport = transport;
-    Thread.ofPlatform()
-        .daemon()
-        .name("planner-warm-up")
-        .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
+    if (!HAS_WARMED_UP.getAndSet(true)) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("planner-warm-up")
+          .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
+    }
 
     PackingBlobStore blobStore = new PackingBlobStore(BlobStores.create(config.s3()));
     log = new RaftMetadataLog(config, transport, blobStore, SNAPSHOT_INTERVAL);

@@ -46,7 +46,11 @@ final class ProcedureHandlers {
       rewriteDataFiles(call, run);
       return MaterializedResult.ofCommand("CALL");
     }
-    Procedures.findColumnErasure(call).ifPresent(erasure -> eraseDroppedColumns(erasure, run));
+    Procedures.findColumnErasure(call)
+        .ifPresent(erasure -> {
+          new RowErasure(erasure.tableName(), run).rewriteFiles();
+          eraseDroppedColumns(erasure, run);
+        });
     return run.stageCommand(
         "CALL",
         () ->
@@ -59,7 +63,7 @@ final class ProcedureHandlers {
 
   private static void eraseDroppedColumns(ColumnErasure erasure, StatementRun run) {
     SqlTransaction transaction = run.transaction();
-    StatementScope scope = run.scope();
+    StatementScope scope = run.scope().withTransaction(transaction.getView());
     List<String> locations = erasure.findFiles(scope);
     ColumnErasure separate =
         locations.isEmpty() ? null : erasure.findSeparateErasure(scope).orElse(null);
