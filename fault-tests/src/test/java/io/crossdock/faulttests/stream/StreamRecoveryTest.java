@@ -71,7 +71,9 @@ class StreamRecoveryTest {
         SELECT window_start, k, count(*) AS n, CAST(sum(seq) AS BIGINT) AS total, count(DISTINCT seq % 11) AS residues
         FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '3' MINUTE)) GROUP BY window_start, k\
         """);
-    producer = executor.submit(this::produceEvents);
+    // A new output is at the offsets of the others only after it has joined them.
+ fixture.waitForCheckpoints("totals", 3);
+ producer = executor.submit(this::produceEvents);
     checker = executor.submit(this::checkStates);
     waitForProgress();
   }
