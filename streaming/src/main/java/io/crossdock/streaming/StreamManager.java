@@ -1,11 +1,7 @@
 package io.crossdock.streaming;
 
-import io.crossdock.metadata.MetadataSnapshot;
-import io.crossdock.streaming.StreamService.Backlog;
-import io.crossdock.streaming.StreamService.SourceProgress;
-import java.util.concurrent.atomic.AtomicLong;
-import com.google.common.base.Ticker;
 import io.crossdock.metadata.MasterThreads;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metastore.catalog.Relation;
@@ -28,10 +24,11 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.storage.FilePack;
+import io.crossdock.streaming.StreamService.Backlog;
+import io.crossdock.streaming.StreamService.SourceProgress;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator.Event;
 import io.crossdock.streaming.checkpoint.IcebergStreamTables;
-
 import io.crossdock.streaming.checkpoint.StreamTables;
 import io.crossdock.streaming.offset.AdminClients;
 import io.crossdock.streaming.offset.GroupOffsetPublisher;
@@ -55,6 +52,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Runs a {@link CheckpointCoordinator}, on its own virtual thread, for each stream lease of this
@@ -79,7 +77,6 @@ public final class StreamManager implements StreamService {
   private final TopicInspector periodicInspector;
   private final StreamSystemTables systemTables;
   private final GroupOffsetPublisher publisher;
-  
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -94,7 +91,7 @@ public final class StreamManager implements StreamService {
   private final PeriodicTask clockTask = new PeriodicTask();
   private final ClusterClock clock = new ClusterClock();
   private final AtomicLong outputsVersion = new AtomicLong();
- private volatile boolean closed;
+  private volatile boolean closed;
 
   private StreamManager(MasterContext context) {
     this.context = context;
@@ -105,7 +102,7 @@ public final class StreamManager implements StreamService {
         new StreamSystemTables(
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
     publisher = new GroupOffsetPublisher(periodicInspector);
-    
+
     tables =
         new IcebergStreamTables(
             context.tableStore(),
@@ -127,9 +124,10 @@ public final class StreamManager implements StreamService {
         .registerHandler(
             StreamReport.class,
             (report, _) ->
-                manager.postEvent(report.deployment().job(), new CheckpointCoordinator.ReportReceived(report)));
+                manager.postEvent(
+                    report.deployment().job(), new CheckpointCoordinator.ReportReceived(report)));
     context.log().addListener(manager::handleLogChange);
- context.membership().addListener(manager.new WorkerListener());
+    context.membership().addListener(manager.new WorkerListener());
     context.ownership().addListener(JobKind.STREAM, manager.new LeaseListener());
     manager.clientEvictionTask.start(
         "kafka-client-eviction",
@@ -155,8 +153,6 @@ public final class StreamManager implements StreamService {
   public TopicInspector getTopicInspector() {
     return topics;
   }
-
-  
 
   @Override
   public SourceDefinition getSourceDefinition(MetadataView view, Relation source) {

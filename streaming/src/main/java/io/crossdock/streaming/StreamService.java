@@ -5,7 +5,6 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
-
 import io.crossdock.streaming.offset.TopicInspector;
 import java.time.Duration;
 import java.util.List;
@@ -32,8 +31,6 @@ public interface StreamService extends AutoCloseable {
 
   /** Returns the client that reads the offsets of topics. */
   TopicInspector getTopicInspector();
-
-  
 
   /** Returns the definition of a relation of kind SOURCE. */
   SourceDefinition getSourceDefinition(MetadataView view, Relation source);

@@ -1,6 +1,5 @@
 package io.crossdock.streaming;
 
-import io.crossdock.metastore.stream.OutputCounters;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -14,6 +13,7 @@ import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
+import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.RelationIndex;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -381,7 +381,11 @@ final class StreamSystemTables {
     String topic =
         KafkaSettings.getTopic(snapshot.get(StreamCatalog.SOURCES, sourceId).orElseThrow());
     QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
-    Long checkpointId = snapshot.get(OutputCounters.KEYSPACE, output.getId()).map(OutputCounters::lastCommitId).orElse(null);
+    Long checkpointId =
+        snapshot
+            .get(OutputCounters.KEYSPACE, output.getId())
+            .map(OutputCounters::lastCommitId)
+            .orElse(null);
 
     boolean isSameTopic = committed.topicId() == null || committed.hasSameTopic(endOffsets);
     SortedMap<Integer, SourceOffsets.Position> positions = new TreeMap<>(committed.positions());

@@ -1,5 +1,7 @@
 package io.crossdock.faulttests.stream;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.testing.StreamFixture;
 import java.nio.file.Path;
 import java.util.List;
@@ -7,14 +9,16 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The outputs of one job start, stop, fail and lag without restarting one another. */
 class IndependentOutputsTest {
   private static StreamFixture fixture;
 
   @BeforeAll
   static void startCluster() throws Exception {
-    fixture = new StreamFixture("independent-outputs", "--masters=1", "--workers=2", "--worker-memory=512MB");
+    fixture =
+        new StreamFixture(
+            "independent-outputs", "--masters=1", "--workers=2", "--worker-memory=512MB");
   }
 
   @AfterAll
@@ -79,7 +83,8 @@ class IndependentOutputsTest {
       fixture.assertRows("SELECT (TABLE total), count(*) FROM all_orders", "0|0");
       assertNoAbortedCheckpoint("order_count");
     }
-    fixture.waitForRows("SELECT (TABLE total), count(*) FROM all_orders", "%1$d|%1$d".formatted(eventCount + 1));
+    fixture.waitForRows(
+        "SELECT (TABLE total), count(*) FROM all_orders", "%1$d|%1$d".formatted(eventCount + 1));
   }
 
   @Test

@@ -246,7 +246,7 @@ class SourceFaultTest {
         () -> {
           fixture.executeSql("INSERT INTO hubs VALUES (%d)".formatted(lastId.incrementAndGet()));
           // The interval of the third checkpoint has begun after the change.
- fixture.waitForCheckpoints("matched", 3);
+          fixture.waitForCheckpoints("matched", 3);
           fixture.sendValues(topic, lastId.get());
           return queryLong("SELECT count(*) FROM matched") > 1;
         });

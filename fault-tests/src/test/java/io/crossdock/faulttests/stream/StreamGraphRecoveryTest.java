@@ -77,9 +77,11 @@ class StreamGraphRecoveryTest {
         upserted.formatCreateSink(
             "SELECT * FROM totals", "envelope = 'upsert'", "key = 'customer'"));
     // A new output is at the offsets of the others only after it has joined them.
- for (String name : List.of("appended", "ordered", "upserted")) { fixture.waitForCheckpoints(name, 1); }
- fixture.waitForCheckpoints("totals", 3);
- tasks = List.of(executor.submit(this::produceEvents), executor.submit(this::checkStates));
+    for (String name : List.of("appended", "ordered", "upserted")) {
+      fixture.waitForCheckpoints(name, 1);
+    }
+    fixture.waitForCheckpoints("totals", 3);
+    tasks = List.of(executor.submit(this::produceEvents), executor.submit(this::checkStates));
     waitForProgress();
   }
 

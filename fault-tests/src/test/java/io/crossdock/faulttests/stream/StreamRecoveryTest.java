@@ -72,8 +72,8 @@ class StreamRecoveryTest {
         FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '3' MINUTE)) GROUP BY window_start, k\
         """);
     // A new output is at the offsets of the others only after it has joined them.
- fixture.waitForCheckpoints("totals", 3);
- producer = executor.submit(this::produceEvents);
+    fixture.waitForCheckpoints("totals", 3);
+    producer = executor.submit(this::produceEvents);
     checker = executor.submit(this::checkStates);
     waitForProgress();
   }

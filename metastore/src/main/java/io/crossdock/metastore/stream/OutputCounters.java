@@ -3,6 +3,7 @@ package io.crossdock.metastore.stream;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataView;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The ids that name the directories of one output's files. They never repeat, so the files of an
  * abandoned id can be deleted at any later time.

@@ -37,7 +37,6 @@ public final class SourceCredentials {
             StreamCatalog.OUTPUTS,
             output.getId(),
             output.withSpec(output.spec().withTopic(changed)));
-        
       }
     }
   }

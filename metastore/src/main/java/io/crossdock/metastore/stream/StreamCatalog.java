@@ -269,7 +269,9 @@ public final class StreamCatalog {
     return new QualifiedName(table.schemaName(), table.name());
   }
 
-  /** Schedules the deletion of every file that the output's tasks can have written without a commit. */
+  /**
+   * Schedules the deletion of every file that the output's tasks can have written without a commit.
+   */
   public static void discardUncommittedFiles(
       MetadataTransaction transaction, OutputSpec spec, JobProgress jobProgress) {
     OutputCounters progress = OutputCounters.getCounters(transaction, spec.outputId(), jobProgress);

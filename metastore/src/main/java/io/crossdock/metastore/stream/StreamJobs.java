@@ -60,7 +60,9 @@ public final class StreamJobs {
    */
   public static void restartOutput(MetadataTransaction transaction, String outputId) {
     transaction.put(
-        StreamCatalog.OUTPUTS, outputId, transaction.get(StreamCatalog.OUTPUTS, outputId).orElseThrow());
+        StreamCatalog.OUTPUTS,
+        outputId,
+        transaction.get(StreamCatalog.OUTPUTS, outputId).orElseThrow());
   }
 
   /** Stores a changed source, and restarts its job. */

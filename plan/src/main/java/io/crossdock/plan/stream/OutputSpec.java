@@ -1,10 +1,10 @@
 package io.crossdock.plan.stream;
 
-import java.util.stream.Stream;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,7 +181,8 @@ public record OutputSpec(
   public List<String> listCheckpointDirectories(long checkpointId) {
     return listParentDirectories().stream()
         .flatMap(parent ->
-            Stream.of(getSourceDirectory(parent, checkpointId), getKeyedDirectory(parent, checkpointId)))
+            Stream.of(
+                getSourceDirectory(parent, checkpointId), getKeyedDirectory(parent, checkpointId)))
         .toList();
   }
 

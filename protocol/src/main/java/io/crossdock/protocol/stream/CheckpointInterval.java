@@ -4,7 +4,6 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The values that are fixed from one barrier to the next.
@@ -20,7 +19,9 @@ import java.util.Objects;
  * @param tableChanges by output id, the scans that the workers divide in this interval
  */
 public record CheckpointInterval(
-    long checkpointId, long packId, long nowMicros,
+    long checkpointId,
+    long packId,
+    long nowMicros,
     Map<String, Long> highestClocks,
     Map<String, Long> watermarks,
     Map<String, Long> highestEventTimes,

@@ -80,7 +80,8 @@ public sealed interface StreamCommand {
       List<ViewScan> viewScans,
       boolean isRewriting,
       @Nullable Long syncMillis,
-      @Nullable Long tombstoneDeadlineMillis, CpuShare cpuShare) {}
+      @Nullable Long tombstoneDeadlineMillis,
+      CpuShare cpuShare) {}
 
   /**
    * Ends the current interval of some deployments, at the same offsets if they share a reader. A
@@ -89,17 +90,25 @@ public sealed interface StreamCommand {
   record TriggerCheckpoint(JobEpoch job, List<Barrier> barriers) implements StreamCommand {}
 
   /**
- * The end of one deployment's interval.
- *
- * @param isAttached whether the others should wait through a short delay of it
- */
- record Barrier(int deploymentNumber, long checkpointId, CheckpointInterval nextInterval, boolean isAttached) {}
+   * The end of one deployment's interval.
+   *
+   * @param isAttached whether the others should wait through a short delay of it
+   */
+  record Barrier(
+      int deploymentNumber,
+      long checkpointId,
+      CheckpointInterval nextInterval,
+      boolean isAttached) {}
 
   /**
    * Rewrites each list of {@code fileGroups}, whose files are in one table partition, as one file.
    */
   record CompactFiles(
-      JobEpoch job, int deploymentNumber, long compactionId, WriteTarget target, List<List<FileSplit>> fileGroups)
+      JobEpoch job,
+      int deploymentNumber,
+      long compactionId,
+      WriteTarget target,
+      List<List<FileSplit>> fileGroups)
       implements StreamCommand {}
 
   /**
@@ -108,7 +117,9 @@ public sealed interface StreamCommand {
    *
    * @param publishedId the checkpoint of the last batch that has left the log, or 0
    */
-  record PublishMessages( JobEpoch job, int deploymentNumber,
+  record PublishMessages(
+      JobEpoch job,
+      int deploymentNumber,
       String outputId,
       TopicTarget topic,
       EvaluationContext context,

@@ -1,15 +1,15 @@
 package io.crossdock.protocol.stream;
 
-import java.util.Set;
-import java.util.HashMap;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ public sealed interface StreamReport {
 
   /**
    * The source tasks of one worker have sent a deployment's barriers and written its files. The
- * event count and CPU time of a shared task are in the report of only one deployment.
+   * event count and CPU time of a shared task are in the report of only one deployment.
    *
    * @param reachability by source id, whether Kafka answered the latest request of the task, if one
    *     has ended
@@ -50,20 +50,35 @@ public sealed interface StreamReport {
       Map<String, Boolean> reachability,
       long recordMillis,
       long firstUnloadedId,
-      long eventCount, long cpuNanos, TaskPhases phases) implements Acknowledgement {
+      long eventCount,
+      long cpuNanos,
+      TaskPhases phases)
+      implements Acknowledgement {
     public SourceCheckpointed withoutProgressOf(Set<String> outputIds) {
-      return new SourceCheckpointed(deployment, checkpointId, workerIndex,
+      return new SourceCheckpointed(
+          deployment,
+          checkpointId,
+          workerIndex,
           outputs.stream().filter(progress -> !outputIds.contains(progress.outputId())).toList(),
-          appends, reachability, recordMillis, firstUnloadedId, eventCount, cpuNanos, phases);
+          appends,
+          reachability,
+          recordMillis,
+          firstUnloadedId,
+          eventCount,
+          cpuNanos,
+          phases);
     }
 
     /** Returns the report of a deployment, given one for each of its outputs and sources. */
     public static SourceCheckpointed combineParts(
-        DeploymentId deployment, long checkpointId, int workerIndex, List<SourceCheckpointed> parts) {
+        DeploymentId deployment,
+        long checkpointId,
+        int workerIndex,
+        List<SourceCheckpointed> parts) {
       Map<String, Boolean> reachability = new HashMap<>();
       for (SourceCheckpointed part : parts) {
-        part.reachability.forEach(
-            (sourceId, isReachable) -> reachability.merge(sourceId, isReachable, Boolean::logicalAnd));
+        part.reachability.forEach((sourceId, isReachable) ->
+            reachability.merge(sourceId, isReachable, Boolean::logicalAnd));
       }
       return new SourceCheckpointed(
           deployment,
@@ -73,7 +88,9 @@ public sealed interface StreamReport {
           parts.stream().flatMap(part -> part.appends.stream()).toList(),
           reachability,
           parts.stream().mapToLong(SourceCheckpointed::recordMillis).reduce(-1, Math::max),
-          parts.stream().mapToLong(SourceCheckpointed::firstUnloadedId).reduce(Long.MAX_VALUE, Math::min),
+          parts.stream()
+              .mapToLong(SourceCheckpointed::firstUnloadedId)
+              .reduce(Long.MAX_VALUE, Math::min),
           parts.stream().mapToLong(SourceCheckpointed::eventCount).sum(),
           parts.stream().mapToLong(SourceCheckpointed::cpuNanos).sum(),
           TaskPhases.findLongest(parts));
@@ -170,7 +187,8 @@ public sealed interface StreamReport {
       implements StreamReport {}
 
   /** A publication has failed, and can have taken effect in part. */
-  record PublicationFailed(DeploymentId deployment, String outputId, SqlState sqlState, String message)
+  record PublicationFailed(
+      DeploymentId deployment, String outputId, SqlState sqlState, String message)
       implements StreamReport {}
 
   /**

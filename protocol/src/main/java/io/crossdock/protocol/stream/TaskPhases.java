@@ -1,6 +1,7 @@
 package io.crossdock.protocol.stream;
 
 import java.util.List;
+
 /**
  * The consecutive phases of one task in one checkpoint.
  *

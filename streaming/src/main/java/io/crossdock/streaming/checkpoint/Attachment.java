@@ -14,7 +14,9 @@ final class Attachment {
   private long budgetMillis = MAX_BUDGET_MILLIS;
   private long updateMillis;
 
-  /** A deployment that is not attached at first attaches with its first checkpoint without delay. */
+  /**
+   * A deployment that is not attached at first attaches with its first checkpoint without delay.
+   */
   Attachment(boolean isAttached, long nowMillis) {
     this.isAttached = isAttached;
     updateMillis = nowMillis;
@@ -42,7 +44,8 @@ final class Attachment {
     if (delayMillis > 0) {
       budgetMillis = isAttached ? Math.max(0, budgetMillis - delayMillis) : budgetMillis;
     } else {
-      budgetMillis = Math.min(MAX_BUDGET_MILLIS, budgetMillis + (nowMillis - updateMillis) / REFILL_DIVISOR);
+      budgetMillis =
+          Math.min(MAX_BUDGET_MILLIS, budgetMillis + (nowMillis - updateMillis) / REFILL_DIVISOR);
       isAttached |= budgetMillis == MAX_BUDGET_MILLIS;
     }
     updateMillis = nowMillis;

@@ -1,24 +1,14 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.JobProgress;
-import io.crossdock.metastore.stream.StreamJobs;
-import io.crossdock.streaming.placement.Placement;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.MetadataLog;
-import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.CheckpointSummary;
+import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.OutputFailedException;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.protocol.stream.CheckpointInterval;
@@ -29,12 +19,21 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.streaming.placement.JobHistory;
 import io.crossdock.streaming.placement.PackPolicy;
+import io.crossdock.streaming.placement.Placement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -44,9 +43,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Coordinates one epoch of a stream job. One thread calls it; the clock, the network, the log and
- * the tables are injected. The outputs that read one another are one <i>deployment</i>, which starts,
- * checkpoints, fails and stops without the others. A failure of a worker, the log or the blob store
- * ends the epoch, so that the next coordinator restores the last completed checkpoints.
+ * the tables are injected. The outputs that read one another are one <i>deployment</i>, which
+ * starts, checkpoints, fails and stops without the others. A failure of a worker, the log or the
+ * blob store ends the epoch, so that the next coordinator restores the last completed checkpoints.
  *
  * <pre>
  * STARTING -> RUNNING  the restart delay has passed and a worker has reported its clock
@@ -89,8 +88,8 @@ public final class CheckpointCoordinator {
 
   public record LeaseLost() implements Event {}
 
- /** The local log has another version of {@link StreamCatalog#OUTPUTS}. */
- public record OutputsChanged() implements Event {}
+  /** The local log has another version of {@link StreamCatalog#OUTPUTS}. */
+  public record OutputsChanged() implements Event {}
 
   /** The clocks, the workers and Kafka. Only {@link #readPartitionCount} blocks. */
   public interface Environment {
@@ -153,7 +152,9 @@ public final class CheckpointCoordinator {
     failures = new EpochFailures(job, log, tables, history);
     workerHealth = new WorkerHealth(job, history);
     checkpointLog = new CheckpointLog(log, tables, lease, executor);
-    deployments = new Deployments(job, log, tables, history, environment::sendCommand, checkpointLog::recordStop);
+    deployments =
+        new Deployments(
+            job, log, tables, history, environment::sendCommand, checkpointLog::recordStop);
     deadlineMillis = getNowMillis() + history.getRestartDelay().toMillis();
   }
 
@@ -277,11 +278,14 @@ public final class CheckpointCoordinator {
 
   private List<DeploymentStart> logStarts() {
     return checkpointLog.startGroups(
-        snapshot -> deployments.listWaitingGroups(snapshot, getNowMillis()), history.getSmallOutputs());
+        snapshot -> deployments.listWaitingGroups(snapshot, getNowMillis()),
+        history.getSmallOutputs());
   }
 
-  private void startDeployments(List<DeploymentStart> starts, Deployment.IntervalSettings settings) {
-    intervalMillis = StreamJobs.getCheckpointInterval(log.getLocalSnapshot(), job.jobId()).toMillis();
+  private void startDeployments(
+      List<DeploymentStart> starts, Deployment.IntervalSettings settings) {
+    intervalMillis =
+        StreamJobs.getCheckpointInterval(log.getLocalSnapshot(), job.jobId()).toMillis();
     deployments.startDeployments(
         starts,
         settings,
@@ -299,7 +303,7 @@ public final class CheckpointCoordinator {
         .forEach(worker -> environment.sendCommand(worker, stop));
   }
 
-  /** Does the most urgent work that is due, or sets the timer.  */
+  /** Does the most urgent work that is due, or sets the timer. */
   private void runNextAction() {
     long nowMillis = getNowMillis();
     if (deployments.hasChanges()) {
@@ -319,7 +323,8 @@ public final class CheckpointCoordinator {
       updateConfirmedTime();
       if (!stopFutureOutputs(starts)) {
         boolean isPackOpen = deployments.getAll().stream().anyMatch(RunningDeployment::isIdle);
-        startDeployments(starts, advanceClocks(checkpointLog.getNextCheckpointId() + (isPackOpen ? 0 : 1)));
+        startDeployments(
+            starts, advanceClocks(checkpointLog.getNextCheckpointId() + (isPackOpen ? 0 : 1)));
       }
       // A series of statements must not starve the checkpoints.
       if (state == State.RUNNING && schedule.triggerMillis() <= getNowMillis()) {
@@ -334,7 +339,8 @@ public final class CheckpointCoordinator {
 
   private void handleTimeouts() {
     for (RunningDeployment stalled :
-        deployments.list(deployment -> deployment.isWaitingForTasks() && deployment.getTimeoutMillis() <= getNowMillis())) {
+        deployments.list(deployment ->
+            deployment.isWaitingForTasks() && deployment.getTimeoutMillis() <= getNowMillis())) {
       if (!stalled.getStaleIds().isEmpty()) {
         // An output that a statement has stopped can be the cause.
         deployments.stopDeployment(stalled);
@@ -356,12 +362,14 @@ public final class CheckpointCoordinator {
 
   private Deployment.IntervalSettings advanceClocks(long packId) {
     retentionMicros = Math.max(retentionMicros, readRetentionMicros());
-    return new Deployment.IntervalSettings(packId, retentionMicros, TimeUnit.MILLISECONDS.toMicros(confirmedMillis));
+    return new Deployment.IntervalSettings(
+        packId, retentionMicros, TimeUnit.MILLISECONDS.toMicros(confirmedMillis));
   }
 
   /** A restored time in the future must not reach the outputs that are created afterwards. */
   private long readRetentionMicros() {
-    long millis = history.getRetentionClock().advanceClock(environment.getEpochMillis(), getNowMillis());
+    long millis =
+        history.getRetentionClock().advanceClock(environment.getEpochMillis(), getNowMillis());
     return TimeUnit.MILLISECONDS.toMicros(
         readFutureClocks().isInFuture(millis) ? confirmedMillis : millis);
   }
@@ -376,14 +384,16 @@ public final class CheckpointCoordinator {
 
   /** Fails those of {@code outputs} whose clock is in the future; returns true if there is one. */
   private boolean failFutureOutputs(List<StreamOutput> outputs) {
-    Optional<EpochFailures.Restart> restart = failures.handleFutureClocks(outputs, readFutureClocks());
+    Optional<EpochFailures.Restart> restart =
+        failures.handleFutureClocks(outputs, readFutureClocks());
     restart.ifPresent(this::restartTasks);
     return restart.isPresent();
   }
 
   private void triggerCheckpoint() {
     long startMillis = getNowMillis();
-    List<RunningDeployment> idle = deployments.list(RunningDeployment::isIdle); markLaggingDeployments(idle);
+    List<RunningDeployment> idle = deployments.list(RunningDeployment::isIdle);
+    markLaggingDeployments(idle);
     if (idle.stream().anyMatch(deployment -> deployment.getPlan().readsTables())) {
       var _ = log.readSnapshot();
     }
@@ -394,8 +404,12 @@ public final class CheckpointCoordinator {
     for (RunningDeployment deployment : idle) {
       try {
         CheckpointInterval next =
-            deployment.getPlan().buildInterval(log, deployment.getInterval().checkpointId() + 1, settings);
-        barriers.add(deployment.startCheckpoint(next, startMillis, intervalMillis, history.getCheckpointTimeout()));
+            deployment
+                .getPlan()
+                .buildInterval(log, deployment.getInterval().checkpointId() + 1, settings);
+        barriers.add(
+            deployment.startCheckpoint(
+                next, startMillis, intervalMillis, history.getCheckpointTimeout()));
       } catch (OutputFailedException | TableCommitException e) {
         errors.put(deployment, e);
       }
@@ -409,7 +423,8 @@ public final class CheckpointCoordinator {
   private void markLaggingDeployments(List<RunningDeployment> ahead) {
     boolean hasAttached = ahead.stream().anyMatch(RunningDeployment::isAttached);
     deployments
-        .list(deployment -> deployment.isWaitingForTasks() && (hasAttached || !deployment.isAttached()))
+        .list(deployment ->
+            deployment.isWaitingForTasks() && (hasAttached || !deployment.isAttached()))
         .forEach(deployment -> deployment.markLagging(getNowMillis()));
   }
 
@@ -421,10 +436,14 @@ public final class CheckpointCoordinator {
     Deployment plan = deployment.getPlan();
     plan.rewrites().recordReport(report, getNowMillis());
     switch (report) {
-      case StreamReport.TaskFailed failure when !Collections.disjoint(deployment.getStaleIds(), failure.outputIds()) -> {
- // The files of a dropped output can be gone.
- deployments.stopDeployment(deployment); requestTimer(); }
- case StreamReport.TaskFailed failure -> restartTasks(failures.handleTaskFailure(failure, plan, getNowMillis()));
+      case StreamReport.TaskFailed failure
+          when !Collections.disjoint(deployment.getStaleIds(), failure.outputIds()) -> {
+        // The files of a dropped output can be gone.
+        deployments.stopDeployment(deployment);
+        requestTimer();
+      }
+      case StreamReport.TaskFailed failure ->
+          restartTasks(failures.handleTaskFailure(failure, plan, getNowMillis()));
       case StreamReport.FilesCompacted result -> plan.compactions().recordResult(result);
       case StreamReport.MessagesPublished result -> {
         plan.publications().recordSuccess(result);
@@ -436,7 +455,8 @@ public final class CheckpointCoordinator {
       }
       case StreamReport.KeyGroupBlocked blocked -> deployment.recordBlockedTask(blocked.task());
       case StreamReport.CheckpointProgressed progressed ->
-          deployment.recordProgress(progressed.task(), getNowMillis() + history.getCheckpointTimeout().toMillis());
+          deployment.recordProgress(
+              progressed.task(), getNowMillis() + history.getCheckpointTimeout().toMillis());
       case StreamReport.Acknowledgement acknowledgement -> {
         if (deployment.recordAcknowledgement(acknowledgement, getNowMillis())) {
           history.recordCpuTime(acknowledgement.cpuNanos());
@@ -465,13 +485,18 @@ public final class CheckpointCoordinator {
               source -> partitionCounts.computeIfAbsent(source, environment::readPartitionCount)));
       advancedOutputIds.addAll(checkpoint.listAdvancedOutputIds(log.getLocalSnapshot()));
     }
-    CheckpointStatistics statistics = new CheckpointStatistics(checkpointLog.getNextCheckpointId(), acknowledged);
+    CheckpointStatistics statistics =
+        new CheckpointStatistics(checkpointLog.getNextCheckpointId(), acknowledged);
     Supplier<CheckpointSummary> summary =
         () -> statistics.buildSummary(environment.getEpochMillis(), getNowMillis(), null);
     long acknowledgedMillis = getNowMillis();
     try {
       checkpointLog.commitCheckpoint(
-          acknowledged, isPartial, history.getPackPolicy().needsMetadataPack(acknowledgedMillis), statistics, summary);
+          acknowledged,
+          isPartial,
+          history.getPackPolicy().needsMetadataPack(acknowledgedMillis),
+          statistics,
+          summary);
     } catch (CheckpointLog.OutputsChangedException _) {
       return;
     } catch (QueryException e) {
@@ -489,13 +514,18 @@ public final class CheckpointCoordinator {
   }
 
   private void recordCompletion(
-      CheckpointStatistics statistics, CheckpointSummary summary, long commitMillis, boolean isPartial) {
+      CheckpointStatistics statistics,
+      CheckpointSummary summary,
+      long commitMillis,
+      boolean isPartial) {
     history.recordCheckpoint(summary, statistics.buildPhases());
     if (!isPartial) {
       history.recordFullCheckpoint(summary.durationMs());
     }
     if (BlobStores.isRemote(tables.getPackRoot())) {
-      history.getPackPolicy().recordCheckpoint(summary.durationMs(), commitMillis, intervalMillis, getNowMillis());
+      history
+          .getPackPolicy()
+          .recordCheckpoint(summary.durationMs(), commitMillis, intervalMillis, getNowMillis());
     }
     if (summary.durationMs() > Math.max(MIN_SLOW_MILLIS, intervalMillis)) {
       LOGGER.info(
@@ -512,10 +542,15 @@ public final class CheckpointCoordinator {
   private void continueAfterCommit(
       List<RunningDeployment> acknowledged, List<StreamReport.KeyGroupCheckpointed> keyGroups) {
     List<StreamOutput> outputs =
-        acknowledged.stream().flatMap(deployment -> deployment.listCommittingOutputs().stream()).toList();
+        acknowledged.stream()
+            .flatMap(deployment -> deployment.listCommittingOutputs().stream())
+            .toList();
     CheckpointSchedule.recordDelays(acknowledged, getNowMillis());
     for (RunningDeployment deployment : acknowledged) {
-      deployment.listCommittingOutputs().forEach(output -> history.recordOutputCheckpoint(output.getId(), deployment.isAttached()));
+      deployment
+          .listCommittingOutputs()
+          .forEach(
+              output -> history.recordOutputCheckpoint(output.getId(), deployment.isAttached()));
     }
     Map<RunningDeployment, PendingCheckpoint> committed = new LinkedHashMap<>();
     acknowledged.forEach(deployment -> committed.put(deployment, deployment.finishCheckpoint()));
@@ -526,7 +561,8 @@ public final class CheckpointCoordinator {
         .max()
         .ifPresent(millis -> history.getRetentionClock().recordKafkaTime(millis, getNowMillis()));
     workerHealth.recordCheckpoints(committed, deployments, getNowMillis());
-    Set<String> resizedIds = history.getSmallOutputs().recordCheckpoint(log.getLocalSnapshot(), outputs, keyGroups);
+    Set<String> resizedIds =
+        history.getSmallOutputs().recordCheckpoint(log.getLocalSnapshot(), outputs, keyGroups);
     failFutureOutputs(outputs);
     if (state != State.RUNNING) {
       return;
@@ -539,11 +575,13 @@ public final class CheckpointCoordinator {
     if (deployments.hasChanges()) {
       deployments.applyChanges(getNowMillis());
     }
-    long compactionCount = deployments.list(deployment -> deployment.getPlan().compactions().isRunning()).size();
+    long compactionCount =
+        deployments.list(deployment -> deployment.getPlan().compactions().isRunning()).size();
 
     // The order rotates, so that each deployment gets its turn to compact.
     List<RunningDeployment> ordered = new ArrayList<>(acknowledged);
-    Collections.rotate(ordered, Long.hashCode(checkpointLog.getNextCheckpointId() * 0x9E3779B97F4A7C15L));
+    Collections.rotate(
+        ordered, Long.hashCode(checkpointLog.getNextCheckpointId() * 0x9E3779B97F4A7C15L));
     for (RunningDeployment deployment : ordered) {
       Deployment plan = deployment.getPlan();
       PendingCheckpoint checkpoint = requireNonNull(committed.get(deployment));
@@ -561,7 +599,9 @@ public final class CheckpointCoordinator {
             plan.compactions().planAfterCommit(checkpoint, compactionCount < plan.workers().size());
         if (compaction != null) {
           int workerIndex =
-              Math.floorMod(Long.hashCode(checkpoint.getId() * 0x9E3779B97F4A7C15L) + compactionCount++, plan.workers().size());
+              Math.floorMod(
+                  Long.hashCode(checkpoint.getId() * 0x9E3779B97F4A7C15L) + compactionCount++,
+                  plan.workers().size());
           environment.sendCommand(plan.workers().get(workerIndex), compaction);
         }
       }
@@ -580,17 +620,23 @@ public final class CheckpointCoordinator {
 
     // The other causes can wait until no deployment would lose a long checkpoint.
     int maxWorkerCount =
-        deployments.getAll().stream().mapToInt(deployment -> deployment.getPlan().maxWorkerCount()).max().orElse(0);
+        deployments.getAll().stream()
+            .mapToInt(deployment -> deployment.getPlan().maxWorkerCount())
+            .max()
+            .orElse(0);
     return deployments.getAll().stream()
             .allMatch(deployment -> deployment.isIdle() && !deployment.getPlan().hasRewrites())
         && (Math.min(maxWorkerCount, usableWorkers.size()) > deployments.getWorkers().size()
-            || (checkpointLog.getWorkerPackPrefix() != null) != PackPolicy.needsWorkerPacks(log.getLocalSnapshot()));
+            || (checkpointLog.getWorkerPackPrefix() != null)
+                != PackPolicy.needsWorkerPacks(log.getLocalSnapshot()));
   }
 
   /** Ends the epoch and returns true if the rewrites of {@code plan} have stalled. */
   private boolean abortStalledRewrites(Deployment plan) {
     List<NodeAddress> stalledWorkers =
-        plan.rewrites().findStalledWorkerIndexes(getNowMillis()).stream().map(plan.workers()::get).toList();
+        plan.rewrites().findStalledWorkerIndexes(getNowMillis()).stream()
+            .map(plan.workers()::get)
+            .toList();
     if (stalledWorkers.isEmpty()) {
       return false;
     }
@@ -624,11 +670,16 @@ public final class CheckpointCoordinator {
     }
     if (restart.outputIds().isEmpty()
         || deployments.getAll().stream()
-            .noneMatch(deployment -> Collections.disjoint(deployment.getPlan().group().getIds(), restart.outputIds()))) {
+            .noneMatch(deployment ->
+                Collections.disjoint(deployment.getPlan().group().getIds(), restart.outputIds()))) {
       abortEpoch(restart.error());
       return;
     }
-    LOGGER.warn("Outputs {} of stream job {} stop or restart: {}", restart.outputIds(), job, restart.error());
+    LOGGER.warn(
+        "Outputs {} of stream job {} stop or restart: {}",
+        restart.outputIds(),
+        job,
+        restart.error());
     failures.logFailures(checkpointLog, false);
     Duration delay = history.recordRestart(restart.outputIds(), restart.error());
     deployments.restartOutputs(restart.outputIds(), getNowMillis() + delay.toMillis());
@@ -640,9 +691,11 @@ public final class CheckpointCoordinator {
     history.recordFailure(error);
     List<RunningDeployment> aborted = deployments.list(deployment -> !deployment.isIdle());
     if (!aborted.isEmpty()) {
-      CheckpointStatistics statistics = new CheckpointStatistics(checkpointLog.getNextCheckpointId(), aborted);
+      CheckpointStatistics statistics =
+          new CheckpointStatistics(checkpointLog.getNextCheckpointId(), aborted);
       history.recordCheckpoint(
-          statistics.buildSummary(environment.getEpochMillis(), getNowMillis(), error), statistics.buildPhases());
+          statistics.buildSummary(environment.getEpochMillis(), getNowMillis(), error),
+          statistics.buildPhases());
     }
     endEpoch();
   }
@@ -664,7 +717,9 @@ public final class CheckpointCoordinator {
 
   private List<NodeAddress> getUsableWorkers() {
     return history.filterUsableWorkers(
-        environment.getLiveWorkers().stream().filter(worker -> !environment.isDraining(worker)).toList(),
+        environment.getLiveWorkers().stream()
+            .filter(worker -> !environment.isDraining(worker))
+            .toList(),
         getNowMillis());
   }
 

@@ -1,60 +1,37 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.OutputCounters;
-import java.util.TreeSet;
-import java.util.function.Function;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.access.DependencyChecks;
-import io.crossdock.metastore.catalog.Relation;
-import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;
-import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.PackPrefix;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
-import io.crossdock.metastore.stream.UncommittedRewrite;
 import io.crossdock.metastore.transaction.CommitQueue;
-import io.crossdock.metastore.warehouse.WriteIntent;
-import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.StateFileManifest;
-import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.storage.FilePack;
-import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
 import io.crossdock.streaming.placement.PackPolicy;
 import io.crossdock.streaming.placement.SmallOutputs;
-import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,34 +90,36 @@ final class CheckpointLog {
 
   /** Skips the ids that earlier epochs can have used, and discards their packs. */
   JobProgress beginEpoch() {
-    JobProgress started = log.updateAndGet(transaction -> {
-      lease.verify(transaction);
-      MetadataSnapshot snapshot = transaction.getSnapshot();
-      JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
-      for (StreamOutput output : StreamCatalog.listOutputs(snapshot, lease.jobId())) {
-        if (transaction.get(OutputCounters.KEYSPACE, output.getId()).isEmpty()) {
-          // The read makes a concurrent drop a conflict.
-          var _ = transaction.get(StreamCatalog.OUTPUTS, output.getId());
-          transaction.put(
-              OutputCounters.KEYSPACE,
-              output.getId(),
-              OutputCounters.getCounters(snapshot, output.getId(), previous));
-        }
-      }
-      StreamCatalog.discardUncommittedPacks(transaction, lease.jobId());
-      JobProgress progress =
-          new JobProgress(
-              previous.nextCheckpointId() + JobProgress.UNCOMMITTED_CHECKPOINT_COUNT,
-              previous.nextCompactionId(),
-              previous.nowMicros(),
-              previous.lastCheckpoint());
-      transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
-      hasWorkerPacks = PackPolicy.needsWorkerPacks(snapshot);
-      if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
-        transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
-      }
-      return progress;
-    });
+    JobProgress started =
+        log.updateAndGet(transaction -> {
+          lease.verify(transaction);
+          MetadataSnapshot snapshot = transaction.getSnapshot();
+          JobProgress previous =
+              transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
+          for (StreamOutput output : StreamCatalog.listOutputs(snapshot, lease.jobId())) {
+            if (transaction.get(OutputCounters.KEYSPACE, output.getId()).isEmpty()) {
+              // The read makes a concurrent drop a conflict.
+              var _ = transaction.get(StreamCatalog.OUTPUTS, output.getId());
+              transaction.put(
+                  OutputCounters.KEYSPACE,
+                  output.getId(),
+                  OutputCounters.getCounters(snapshot, output.getId(), previous));
+            }
+          }
+          StreamCatalog.discardUncommittedPacks(transaction, lease.jobId());
+          JobProgress progress =
+              new JobProgress(
+                  previous.nextCheckpointId() + JobProgress.UNCOMMITTED_CHECKPOINT_COUNT,
+                  previous.nextCompactionId(),
+                  previous.nowMicros(),
+                  previous.lastCheckpoint());
+          transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
+          hasWorkerPacks = PackPolicy.needsWorkerPacks(snapshot);
+          if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
+            transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
+          }
+          return progress;
+        });
     nextCheckpointId = started.nextCheckpointId();
     return started;
   }
@@ -185,11 +164,13 @@ final class CheckpointLog {
   }
 
   /**
-   * Fails the outputs whose ids are the keys of {@code outputErrors}, unless a statement has changed
-   * them since their start.
+   * Fails the outputs whose ids are the keys of {@code outputErrors}, unless a statement has
+   * changed them since their start.
    */
   void failOutputs(
-      Map<String, String> outputErrors, Map<String, JoinedVersions> failedJoins, boolean endsEpoch) {
+      Map<String, String> outputErrors,
+      Map<String, JoinedVersions> failedJoins,
+      boolean endsEpoch) {
     log.update(transaction -> {
       lease.verify(transaction);
       if (endsEpoch) {
@@ -201,7 +182,9 @@ final class CheckpointLog {
             && OutputGroup.getVersion(transaction.getSnapshot(), outputId)
                 == startedVersions.getOrDefault(outputId, 0L)) {
           transaction.put(
-              StreamCatalog.OUTPUTS, outputId, output.withStatus(StreamOutput.Status.FAILED, error));
+              StreamCatalog.OUTPUTS,
+              outputId,
+              output.withStatus(StreamOutput.Status.FAILED, error));
           Watermarks.recordFailure(transaction, outputId, error);
           if (failedJoins.containsKey(outputId)) {
             transaction.put(StreamCatalog.FAILED_JOINS, outputId, failedJoins.get(outputId));
@@ -238,7 +221,8 @@ final class CheckpointLog {
             .map(file -> file.segment().blobLocation())
             .toList());
     CheckpointTables changedTables = new CheckpointTables(tables, executor, commitCounts);
-    deployments.forEach(deployment -> changedTables.addDeployment(deployment, log.getLocalSnapshot()));
+    deployments.forEach(
+        deployment -> changedTables.addDeployment(deployment, log.getLocalSnapshot()));
     changedTables.finishChanges();
     boolean hasPackedFiles =
         isPartial
@@ -254,9 +238,13 @@ final class CheckpointLog {
       // revocation is committed.
       DependencyChecks.checkOutputs(
           transaction.getSnapshot(),
-          deployments.stream().flatMap(deployment -> deployment.listCommittingOutputs().stream()).toList());
-      Set<String> erasedTableIds = changedTables.findErasedTables(transaction.getSnapshot(), checkpoints);
-      Consumer<StreamTables> swap = writer -> changedTables.swapTables(writer, transaction, erasedTableIds);
+          deployments.stream()
+              .flatMap(deployment -> deployment.listCommittingOutputs().stream())
+              .toList());
+      Set<String> erasedTableIds =
+          changedTables.findErasedTables(transaction.getSnapshot(), checkpoints);
+      Consumer<StreamTables> swap =
+          writer -> changedTables.swapTables(writer, transaction, erasedTableIds);
       long swapStartNanos = System.nanoTime();
       if (isPacked) {
         tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
@@ -283,18 +271,22 @@ final class CheckpointLog {
               previous.nextCompactionId(),
               Math.max(
                   committedMicros,
-                  checkpoints.stream().mapToLong(checkpoint -> checkpoint.getNextInterval().nowMicros()).max().orElseThrow()),
+                  checkpoints.stream()
+                      .mapToLong(checkpoint -> checkpoint.getNextInterval().nowMicros())
+                      .max()
+                      .orElseThrow()),
               summary.get()));
       changedTables.finishErasures(transaction, erasedTableIds);
     });
-    checkpoints.forEach(
-        checkpoint -> committedMicros = Math.max(committedMicros, checkpoint.getNextInterval().nowMicros()));
+    checkpoints.forEach(checkpoint ->
+        committedMicros = Math.max(committedMicros, checkpoint.getNextInterval().nowMicros()));
     abandonedFiles.removeIf(files -> files.lastPackId() <= checkpointId);
     nextCheckpointId++;
   }
 
   /** Makes {@code transaction} conditional on the entries of the members that are not stale. */
-  private static void verifyVersions(MetadataTransaction transaction, RunningDeployment deployment) {
+  private static void verifyVersions(
+      MetadataTransaction transaction, RunningDeployment deployment) {
     deployment
         .getPlan()
         .group()
@@ -344,7 +336,8 @@ final class CheckpointLog {
       if (deployment.getStaleIds().contains(output.getId())) {
         continue;
       }
-      OutputCounters previous = transaction.get(OutputCounters.KEYSPACE, output.getId()).orElseThrow();
+      OutputCounters previous =
+          transaction.get(OutputCounters.KEYSPACE, output.getId()).orElseThrow();
       if (previous.nextCheckpointId() != checkpoint.getId()) {
         throw new IllegalStateException(
             "output %s expects checkpoint %d, not %d"
@@ -360,7 +353,9 @@ final class CheckpointLog {
           new OutputCounters(
               checkpoint.getId() + 1,
               plan.compactions().getNextCompactionId(),
-              isRewriting && !checkpoint.hasRewrites() ? previous.lastCommitId() : Long.valueOf(nextCheckpointId)));
+              isRewriting && !checkpoint.hasRewrites()
+                  ? previous.lastCommitId()
+                  : Long.valueOf(nextCheckpointId)));
     }
   }
 

@@ -1,9 +1,10 @@
 package io.crossdock.streaming.checkpoint;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Collection;
+
 /**
  * When the deployments of a job get a barrier, and when they commit. Those that are about equally
  * fast do both together, so they stay at equal offsets and share one log entry. They wait long only
@@ -44,8 +45,14 @@ record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMil
       for (RunningDeployment deployment : pending) {
         long expectedMillis = deployment.getTriggerMillis() + deployment.getLastDurationMillis();
         if (hasAttached && deployment.isAttached()) {
-          endMillis = Math.max(endMillis, readyMillis + getFreeDelayMillis(durationMillis) + deployment.getAttachment().getBudgetMillis());
-        } else if (expectedMillis <= waitEndMillis && (!deployment.isLagging() || nowMillis < expectedMillis)) {
+          endMillis =
+              Math.max(
+                  endMillis,
+                  readyMillis
+                      + getFreeDelayMillis(durationMillis)
+                      + deployment.getAttachment().getBudgetMillis());
+        } else if (expectedMillis <= waitEndMillis
+            && (!deployment.isLagging() || nowMillis < expectedMillis)) {
           endMillis = Math.max(endMillis, waitEndMillis);
         }
       }
@@ -62,9 +69,13 @@ record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMil
     for (RunningDeployment deployment : deployments) {
       if (deployment.isIdle()) {
         idle.addDeployment(deployment, deployment.getLastDurationMillis());
-        idle.readyMillis = Math.min(idle.readyMillis, Math.max(deployment.getDueMillis(), deployment.getReportMillis()));
+        idle.readyMillis =
+            Math.min(
+                idle.readyMillis,
+                Math.max(deployment.getDueMillis(), deployment.getReportMillis()));
       } else if (deployment.isAcknowledged()) {
-        acknowledged.addDeployment(deployment, deployment.getReportMillis() - deployment.getTriggerMillis());
+        acknowledged.addDeployment(
+            deployment, deployment.getReportMillis() - deployment.getTriggerMillis());
         lastReportMillis = Math.max(lastReportMillis, deployment.getReportMillis());
         acknowledged.readyMillis = lastReportMillis;
       } else {
@@ -73,10 +84,14 @@ record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMil
       }
     }
     return new CheckpointSchedule(
-        idle.findEndMillis(pending, nowMillis), acknowledged.findEndMillis(pending, nowMillis), timeoutMillis);
+        idle.findEndMillis(pending, nowMillis),
+        acknowledged.findEndMillis(pending, nowMillis),
+        timeoutMillis);
   }
 
-  /** Charges each of the {@code committed} deployments the time that the others have waited for it. */
+  /**
+   * Charges each of the {@code committed} deployments the time that the others have waited for it.
+   */
   static void recordDelays(List<RunningDeployment> committed, long nowMillis) {
     List<RunningDeployment> punctual =
         committed.stream()

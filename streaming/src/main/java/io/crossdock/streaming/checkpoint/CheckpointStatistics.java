@@ -2,6 +2,8 @@ package io.crossdock.streaming.checkpoint;
 
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
+import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
 import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.streaming.placement.CheckpointPhases;
 import java.util.Collections;
@@ -13,9 +15,10 @@ import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
-import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
-/** Measures one checkpoint of a job, which consists of those of some deployments. Not thread-safe. */
+
+/**
+ * Measures one checkpoint of a job, which consists of those of some deployments. Not thread-safe.
+ */
 final class CheckpointStatistics {
   private final long id;
   private final RunningDeployment first;
@@ -27,17 +30,20 @@ final class CheckpointStatistics {
   /** Each of {@code deployments}, at least one, has a checkpoint in progress. */
   CheckpointStatistics(long id, List<RunningDeployment> deployments) {
     this.id = id;
-    first = Collections.min(deployments, Comparator.comparingLong(RunningDeployment::getTriggerMillis));
-    last = Collections.max(deployments, Comparator.comparingLong(RunningDeployment::getReportMillis));
+    first =
+        Collections.min(deployments, Comparator.comparingLong(RunningDeployment::getTriggerMillis));
+    last =
+        Collections.max(deployments, Comparator.comparingLong(RunningDeployment::getReportMillis));
     checkpoints = deployments.stream().map(RunningDeployment::getCheckpoint).toList();
-    keyGroups = checkpoints.stream().flatMap(checkpoint -> checkpoint.getKeyGroups().stream()).toList();
+    keyGroups =
+        checkpoints.stream().flatMap(checkpoint -> checkpoint.getKeyGroups().stream()).toList();
   }
 
   List<KeyGroupCheckpointed> getKeyGroups() {
- return keyGroups;
- }
+    return keyGroups;
+  }
 
- void addMetadataTime(long nanos) {
+  void addMetadataTime(long nanos) {
     metadataNanos += nanos;
   }
 
@@ -67,7 +73,8 @@ final class CheckpointStatistics {
                 .sum()
             + keyGroups.stream()
                 .map(keyed -> keyed.changes().dataChanges())
-                .mapToLong(changes -> changes.addedFiles().size() + changes.deletionVectors().size())
+                .mapToLong(
+                    changes -> changes.addedFiles().size() + changes.deletionVectors().size())
                 .sum();
     OptionalInt workerIndex = last.getCheckpoint().findLastWorkerIndex();
     return new CheckpointPhases(
@@ -82,7 +89,9 @@ final class CheckpointStatistics {
             Stream.<StreamReport.Acknowledgement>concat(sources.stream(), keyGroups.stream())
                 .mapToLong(StreamReport.Acknowledgement::cpuNanos)
                 .sum()),
-        workerIndex.isEmpty() ? null : last.getPlan().workers().get(workerIndex.getAsInt()).toString());
+        workerIndex.isEmpty()
+            ? null
+            : last.getPlan().workers().get(workerIndex.getAsInt()).toString());
   }
 
   /** Returns the largest sum, over the gates of one worker, of their peak undelivered bytes. */

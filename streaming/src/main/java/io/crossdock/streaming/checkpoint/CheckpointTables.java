@@ -1,5 +1,7 @@
 package io.crossdock.streaming.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -32,14 +34,17 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-/** The changes of tables in one checkpoint of a job, over all attempts to log it. Not thread-safe. */
+
+/**
+ * The changes of tables in one checkpoint of a job, over all attempts to log it. Not thread-safe.
+ */
 final class CheckpointTables {
   /** A table expires its old snapshots with every tenth commit of an epoch. */
   private static final int EXPIRY_COMMIT_INTERVAL = 10;
 
   /** A finished compaction of the table {@code tableId}. {@code changes} is null if it failed. */
-  record Compaction(String outputId, String tableId, String directory, @Nullable FileChanges changes) {}
+  record Compaction(
+      String outputId, String tableId, String directory, @Nullable FileChanges changes) {}
 
   private record TableUpdate(String outputId, FileChanges changes) {}
 
@@ -81,7 +86,10 @@ final class CheckpointTables {
         Maps.uniqueIndex(deployment.listCommittingOutputs(), StreamOutput::getId);
     for (StreamReport.AppendedFiles files : checkpoint.getAppends()) {
       StreamOutput output = requireNonNull(outputsById.get(files.outputId()));
-      addChanges(output, FileChanges.ofAppend(files.dataFiles()), FileChanges.ofAppend(files.errorFiles()));
+      addChanges(
+          output,
+          FileChanges.ofAppend(files.dataFiles()),
+          FileChanges.ofAppend(files.errorFiles()));
       if (!files.retractedErrorFiles().isEmpty()) {
         retractions
             .computeIfAbsent(
@@ -99,7 +107,8 @@ final class CheckpointTables {
     // The restart of a stale output discards its compaction.
     Compaction compaction = plan.compactions().getFinishedCompaction();
     if (compaction != null && outputsById.containsKey(compaction.outputId())) {
-      updates.putIfAbsent(compaction.tableId(), new TableUpdate(compaction.outputId(), FileChanges.NONE));
+      updates.putIfAbsent(
+          compaction.tableId(), new TableUpdate(compaction.outputId(), FileChanges.NONE));
       if (compactions.putIfAbsent(compaction.tableId(), compaction) != null) {
         abandonedDirectories.add(compaction.directory());
       }
@@ -137,7 +146,8 @@ final class CheckpointTables {
   /** Returns the tables whose earlier snapshots the commit must expire. */
   Set<String> findErasedTables(MetadataSnapshot snapshot, List<PendingCheckpoint> checkpoints) {
     Set<String> tableIds = new HashSet<>(requestedTableIds);
-    checkpoints.forEach(checkpoint -> tableIds.addAll(ViewErasure.findRewrittenTables(snapshot, checkpoint)));
+    checkpoints.forEach(
+        checkpoint -> tableIds.addAll(ViewErasure.findRewrittenTables(snapshot, checkpoint)));
     return tableIds;
   }
 
@@ -170,7 +180,8 @@ final class CheckpointTables {
   /**
    * After a conflict, prepares again only the tables whose metadata another writer has replaced.
    */
-  void swapTables(StreamTables writer, MetadataTransaction transaction, Set<String> erasedTableIds) {
+  void swapTables(
+      StreamTables writer, MetadataTransaction transaction, Set<String> erasedTableIds) {
     RelationIndex index = new RelationIndex(transaction.getSnapshot());
     List<Relation> relations = new ArrayList<>();
     Map<CompletableFuture<?>, String> outputIdsByPreparation = new LinkedHashMap<>();
@@ -178,7 +189,8 @@ final class CheckpointTables {
       Relation relation =
           index
               .findById(tableId)
-              .flatMap(found -> Relations.findRelation(transaction, found.schemaName(), found.name()))
+              .flatMap(
+                  found -> Relations.findRelation(transaction, found.schemaName(), found.name()))
               .orElseThrow(() ->
                   new OutputFailedException(update.outputId(), "the target table was dropped"));
       relations.add(relation);
@@ -198,7 +210,9 @@ final class CheckpointTables {
         boolean isErased = erasedTableIds.contains(tableId);
         outputIdsByPreparation.put(
             CompletableFuture.runAsync(
-                () -> preparations.put(tableId, prepareUpdate(writer, tableId, baseLocation, compacted, isErased)),
+                () ->
+                    preparations.put(
+                        tableId, prepareUpdate(writer, tableId, baseLocation, compacted, isErased)),
                 executor),
             update.outputId());
       }
@@ -234,9 +248,15 @@ final class CheckpointTables {
   }
 
   private Preparation prepareUpdate(
-      StreamTables writer, String tableId, String baseLocation, @Nullable FileChanges compacted, boolean isErased) {
+      StreamTables writer,
+      String tableId,
+      String baseLocation,
+      @Nullable FileChanges compacted,
+      boolean isErased) {
     String location =
-        isErased && resetTableIds.contains(tableId) ? writer.prepareTruncation(baseLocation) : baseLocation;
+        isErased && resetTableIds.contains(tableId)
+            ? writer.prepareTruncation(baseLocation)
+            : baseLocation;
     FileChanges added = requireNonNull(updates.get(tableId)).changes();
     RetractedErrors errors = retractions.get(tableId);
     Preparation prepared =

@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.DeploymentId;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.MetadataLog;
@@ -10,8 +9,8 @@ import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.FileChanges;
-import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import java.util.HashMap;
@@ -21,7 +20,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the small files that checkpoints append, one table of a deployment at a time. Not thread-safe.
+ * Merges the small files that checkpoints append, one table of a deployment at a time. Not
+ * thread-safe.
  */
 final class CompactionScheduler {
   private static final int CHECK_INTERVAL_FILES = 16;
@@ -69,7 +69,9 @@ final class CompactionScheduler {
       List<String> inputPaths =
           runningCommand.fileGroups().stream().flatMap(List::stream).map(FileSplit::path).toList();
       finished =
-          new CheckpointTables.Compaction(runningTarget.spec().outputId(), runningTarget.tableId(),
+          new CheckpointTables.Compaction(
+              runningTarget.spec().outputId(),
+              runningTarget.tableId(),
               runningCommand.target().directory(),
               result.error() == null
                   ? new FileChanges(result.files(), inputPaths, List.of())
@@ -81,14 +83,16 @@ final class CompactionScheduler {
    * Notes a commit, which included {@link #getFinishedCompaction}, and returns a compaction to
    * start. Blocks.
    */
-  StreamCommand.@Nullable CompactFiles planAfterCommit(PendingCheckpoint checkpoint, boolean mayStart) {
+  StreamCommand.@Nullable CompactFiles planAfterCommit(
+      PendingCheckpoint checkpoint, boolean mayStart) {
     countAppendedFiles(checkpoint);
     if (finished != null) {
       nextCompactionId++;
       finished = null;
       runningCommand = null;
     }
-    if (runningCommand != null || !mayStart) { return null;
+    if (runningCommand != null || !mayStart) {
+      return null;
     }
     runningTarget =
         appendedFileCounts.entrySet().stream()
@@ -109,7 +113,11 @@ final class CompactionScheduler {
             target.spec().getCompactionDirectory(target.table().directory(), nextCompactionId);
         runningCommand =
             new StreamCommand.CompactFiles(
-                deployment.job(), deployment.number(), nextCompactionId, target.table().withDirectory(directory), fileGroups);
+                deployment.job(),
+                deployment.number(),
+                nextCompactionId,
+                target.table().withDirectory(directory),
+                fileGroups);
       }
     }
     return runningCommand;

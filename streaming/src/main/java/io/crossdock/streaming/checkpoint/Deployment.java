@@ -1,41 +1,35 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metadata.MetadataView;
-import io.crossdock.metastore.catalog.ResourceGroup;
-import io.crossdock.plan.CpuShare;
-import io.crossdock.plan.SourceDefinition;
-import io.crossdock.protocol.stream.DeploymentId;
-import java.util.LinkedHashMap;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.access.DependencyChecks;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.stream.OutputFailedException;
 import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.metastore.stream.StreamJobs;
-import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.CpuShare;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.CheckpointInterval;
-import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.streaming.placement.JobHistory;
-import io.crossdock.streaming.placement.Placement;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +99,8 @@ record Deployment(
     return deployment;
   }
 
-  private static Map<String, CpuShare> resolveCpuShares(MetadataView view, List<StreamOutput> outputs) {
+  private static Map<String, CpuShare> resolveCpuShares(
+      MetadataView view, List<StreamOutput> outputs) {
     return Maps.toMap(
         outputs.stream().map(StreamOutput::ownerName).toList(),
         ownerName -> ResourceGroup.resolveGroup(view, ownerName).getCpuShare());
@@ -123,7 +118,8 @@ record Deployment(
         checkpointId,
         settings.packId(),
         settings.retentionMicros(),
-        Watermarks.readClocks(snapshot, outputs, settings.retentionMicros(), settings.confirmedMicros()),
+        Watermarks.readClocks(
+            snapshot, outputs, settings.retentionMicros(), settings.confirmedMicros()),
         Watermarks.readWatermarks(snapshot, outputs),
         Watermarks.readHighestEventTimes(snapshot, outputs),
         joinedTables.findChangedTables(checkpointId),
@@ -221,7 +217,8 @@ record Deployment(
               rewrites.getOutputIds().contains(output.getId()),
               Watermarks.findMillis(snapshot, StreamCatalog.buildSyncTimeKey(output.getId())),
               Watermarks.findMillis(
-                  snapshot, StreamCatalog.buildTombstoneDeadlineKey(output.getId())), requireNonNull(cpuShares.get(output.ownerName()))));
+                  snapshot, StreamCatalog.buildTombstoneDeadlineKey(output.getId())),
+              requireNonNull(cpuShares.get(output.ownerName()))));
     }
     return states;
   }

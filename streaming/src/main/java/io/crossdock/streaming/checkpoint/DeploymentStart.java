@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+
 /**
  * A group of outputs as of its last completed checkpoint.
  *
@@ -54,7 +55,8 @@ record DeploymentStart(
       }
       OutputCounters counters = OutputCounters.getCounters(snapshot, member.getId(), progress);
       checkpointId =
-          Math.max(checkpointId, counters.nextCheckpointId() + JobProgress.UNCOMMITTED_CHECKPOINT_COUNT);
+          Math.max(
+              checkpointId, counters.nextCheckpointId() + JobProgress.UNCOMMITTED_CHECKPOINT_COUNT);
       compactionId = Math.max(compactionId, counters.nextCompactionId() + 1);
     }
 
@@ -74,9 +76,12 @@ record DeploymentStart(
     outputs.removeIf(output -> !Collections.disjoint(output.spec().plan().listViewIds(), resetIds));
     outputs.replaceAll(smallOutputs::resizeOutput);
     for (StreamOutput output : outputs) {
-      Long lastCommitId = OutputCounters.getCounters(snapshot, output.getId(), progress).lastCommitId();
+      Long lastCommitId =
+          OutputCounters.getCounters(snapshot, output.getId(), progress).lastCommitId();
       transaction.put(
-          OutputCounters.KEYSPACE, output.getId(), new OutputCounters(checkpointId, compactionId, lastCommitId));
+          OutputCounters.KEYSPACE,
+          output.getId(),
+          new OutputCounters(checkpointId, compactionId, lastCommitId));
     }
 
     ViewReaders views = new ViewReaders(snapshot, tables, outputs);
@@ -85,12 +90,17 @@ record DeploymentStart(
         StateRewrites.planRewrites(
             snapshot,
             outputs,
-            output -> views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output),
+            output ->
+                views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output),
             checkpointId);
     Set<String> runningIds = outputs.stream().map(StreamOutput::getId).collect(Collectors.toSet());
     views.detachReaders(
-        transaction, group.members(), Sets.difference(runningIds, rewrites.keySet()), rewrites.keySet());
-    rewrites.forEach((outputId, rewrite) -> transaction.put(StreamCatalog.REWRITES, outputId, rewrite));
+        transaction,
+        group.members(),
+        Sets.difference(runningIds, rewrites.keySet()),
+        rewrites.keySet());
+    rewrites.forEach(
+        (outputId, rewrite) -> transaction.put(StreamCatalog.REWRITES, outputId, rewrite));
     return new DeploymentStart(
         group,
         List.copyOf(outputs),

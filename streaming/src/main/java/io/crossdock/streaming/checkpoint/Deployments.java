@@ -1,9 +1,11 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.OutputCounters;
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.OutputSpec;
@@ -32,7 +34,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The deployments of one epoch. Starts and stops them as the job's outputs change in the log, while
  * the others continue. Not thread-safe.
@@ -45,7 +47,7 @@ final class Deployments {
   private final StreamTables tables;
   private final JobHistory history;
   private final BiConsumer<NodeAddress, StreamCommand> sender;
- private final Consumer<RunningDeployment> stopListener;
+  private final Consumer<RunningDeployment> stopListener;
 
   /** By number. */
   private final Map<Integer, RunningDeployment> running = new TreeMap<>();
@@ -71,8 +73,9 @@ final class Deployments {
       MetadataLog log,
       StreamTables tables,
       JobHistory history,
-      BiConsumer<NodeAddress, StreamCommand> sender, Consumer<RunningDeployment> stopListener) {
- this.stopListener = stopListener;
+      BiConsumer<NodeAddress, StreamCommand> sender,
+      Consumer<RunningDeployment> stopListener) {
+    this.stopListener = stopListener;
     this.job = job;
     this.log = log;
     this.tables = tables;
@@ -143,7 +146,9 @@ final class Deployments {
   /** Returns the groups of {@code snapshot} that should start now. */
   List<OutputGroup> listWaitingGroups(MetadataSnapshot snapshot, long nowMillis) {
     Set<String> unavailableIds = new HashSet<>();
-    running.values().forEach(deployment -> unavailableIds.addAll(deployment.getPlan().group().getIds()));
+    running
+        .values()
+        .forEach(deployment -> unavailableIds.addAll(deployment.getPlan().group().getIds()));
     stoppedGroups.forEach(group -> unavailableIds.addAll(group.getIds()));
     restartMillis.values().removeIf(millis -> millis <= nowMillis);
     unavailableIds.addAll(restartMillis.keySet());
@@ -167,21 +172,43 @@ final class Deployments {
     Map<String, Map<KeyGroupId, Integer>> assignments = assignKeyGroups(starts);
     List<List<StreamCommand.Deploy>> commands = new ArrayList<>();
     List<RuntimeException> failures = new ArrayList<>();
- boolean isFirstStart = running.isEmpty();
+    boolean isFirstStart = running.isEmpty();
     for (DeploymentStart start : starts) {
       if (!start.needsTasks()) {
         stoppedGroups.add(start.group());
         continue;
       }
       Map<KeyGroupId, Integer> keyedWorkers = new LinkedHashMap<>();
-      start.outputs().forEach(output -> keyedWorkers.putAll(assignments.getOrDefault(output.getId(), Map.of())));
+      start
+          .outputs()
+          .forEach(
+              output -> keyedWorkers.putAll(assignments.getOrDefault(output.getId(), Map.of())));
       Deployment plan = null;
       try {
-        plan = Deployment.create(new DeploymentId(job, nextNumber++), start, workers, keyedWorkers, log, tables, nowMillis);
+        plan =
+            Deployment.create(
+                new DeploymentId(job, nextNumber++),
+                start,
+                workers,
+                keyedWorkers,
+                log,
+                tables,
+                nowMillis);
         CheckpointInterval interval = plan.buildInterval(log, start.firstCheckpointId(), settings);
         commands.add(plan.buildCommands(start, firstReaderIndexes, interval, packPrefix));
-        running.put(plan.id().number(), new RunningDeployment(plan, interval, dueMillis, new Attachment(isFirstStart && wasAttached(start), nowMillis)));
-        LOGGER.info("Stream deployment {} runs {} outputs on {} from checkpoint {}", plan.id(), plan.outputs().size(), workers, interval.checkpointId());
+        running.put(
+            plan.id().number(),
+            new RunningDeployment(
+                plan,
+                interval,
+                dueMillis,
+                new Attachment(isFirstStart && wasAttached(start), nowMillis)));
+        LOGGER.info(
+            "Stream deployment {} runs {} outputs on {} from checkpoint {}",
+            plan.id(),
+            plan.outputs().size(),
+            workers,
+            interval.checkpointId());
       } catch (RuntimeException | StackOverflowError e) {
         Resources.closeAll(plan);
         startMillis = Long.MIN_VALUE;
@@ -192,17 +219,20 @@ final class Deployments {
       int workerIndex = index;
       sender.accept(
           workers.get(index),
-          new StreamCommand.StartDeployments(job, commands.stream().map(parts -> parts.get(workerIndex)).toList()));
+          new StreamCommand.StartDeployments(
+              job, commands.stream().map(parts -> parts.get(workerIndex)).toList()));
     }
     for (List<StreamCommand.Deploy> parts : commands) {
       startPublications(requireNonNull(find(parts.getFirst().id())));
     }
     history.recordDeployment(
         workers.size()
-            + running.values().stream().mapToInt(deployment -> deployment.getPlan().keyGroupWorkers().size()).sum());
+            + running.values().stream()
+                .mapToInt(deployment -> deployment.getPlan().keyGroupWorkers().size())
+                .sum());
     // The start can have read a later version than the last comparison.
     examinedVersion = starts.isEmpty() ? examinedVersion : -1;
- failures.forEach(failureHandler);
+    failures.forEach(failureHandler);
   }
 
   /** An output that has never committed can have a long first checkpoint. */
@@ -210,7 +240,11 @@ final class Deployments {
     return start.outputs().stream()
         .allMatch(output ->
             !history.isDetached(output.getId())
-                && start.snapshot().get(OutputCounters.KEYSPACE, output.getId()).map(OutputCounters::lastCommitId).isPresent());
+                && start
+                    .snapshot()
+                    .get(OutputCounters.KEYSPACE, output.getId())
+                    .map(OutputCounters::lastCommitId)
+                    .isPresent());
   }
 
   void startPublications(RunningDeployment deployment) {
@@ -218,7 +252,9 @@ final class Deployments {
     plan.publications().startPublications(plan.id(), log.getLocalSnapshot(), workers, sender);
   }
 
-  /** Stops the deployments of {@code outputIds}, which start again no earlier than {@code millis}. */
+  /**
+   * Stops the deployments of {@code outputIds}, which start again no earlier than {@code millis}.
+   */
   void restartOutputs(Collection<String> outputIds, long millis) {
     outputIds.forEach(outputId -> restartMillis.put(outputId, millis));
     list(deployment -> !Collections.disjoint(deployment.getPlan().group().getIds(), outputIds))
@@ -226,7 +262,6 @@ final class Deployments {
     startMillis = Long.MIN_VALUE;
   }
 
-  
   void stopDeployment(RunningDeployment deployment) {
     Deployment plan = deployment.getPlan();
     if (running.remove(plan.id().number()) == null) {
@@ -236,7 +271,12 @@ final class Deployments {
     startMillis = Long.MIN_VALUE;
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     List<String> stoppedIds = new ArrayList<>();
-    for (StreamOutput output : plan.outputs()) { interruptedIds.add(output.getId()); if (snapshot.get(StreamCatalog.OUTPUTS, output.getId()).filter(StreamOutput::isRunning).isEmpty()) {
+    for (StreamOutput output : plan.outputs()) {
+      interruptedIds.add(output.getId());
+      if (snapshot
+          .get(StreamCatalog.OUTPUTS, output.getId())
+          .filter(StreamOutput::isRunning)
+          .isEmpty()) {
         stoppedIds.add(output.getId());
       }
     }
@@ -250,7 +290,8 @@ final class Deployments {
    * would otherwise wait for their checkpoints.
    */
   void stopConnectedDeployments() {
-    List<RunningDeployment> candidates = list(deployment -> deployment.isOutdated() || deployment.getPlan().hasRewrites());
+    List<RunningDeployment> candidates =
+        list(deployment -> deployment.isOutdated() || deployment.getPlan().hasRewrites());
     Set<String> waitingIds = Set.copyOf(interruptedIds);
     interruptedIds.clear();
     if (candidates.isEmpty() || waitingIds.isEmpty()) {
@@ -259,7 +300,8 @@ final class Deployments {
     for (OutputGroup group : OutputGroup.listGroups(log.getLocalSnapshot(), job.jobId())) {
       if (!Collections.disjoint(waitingIds, group.getIds())) {
         candidates.stream()
-            .filter(deployment -> !Collections.disjoint(deployment.getPlan().group().getIds(), group.getIds()))
+            .filter(deployment ->
+                !Collections.disjoint(deployment.getPlan().group().getIds(), group.getIds()))
             .forEach(this::stopDeployment);
       }
     }
@@ -287,11 +329,16 @@ final class Deployments {
         .sorted()
         .forEach(sourceId -> firstReaderIndexes.putIfAbsent(sourceId, firstReaderIndexes.size()));
     Set<String> runningIds = new HashSet<>();
-    running.values().forEach(deployment -> deployment.getPlan().outputs().forEach(output -> runningIds.add(output.getId())));
+    running
+        .values()
+        .forEach(deployment ->
+            deployment.getPlan().outputs().forEach(output -> runningIds.add(output.getId())));
     history
         .assignTasks(specs, workers, runningIds)
         .forEach((task, workerIndex) ->
-            assignments.computeIfAbsent(task.outputId(), _ -> new LinkedHashMap<>()).put(task, workerIndex));
+            assignments
+                .computeIfAbsent(task.outputId(), _ -> new LinkedHashMap<>())
+                .put(task, workerIndex));
     return assignments;
   }
 }

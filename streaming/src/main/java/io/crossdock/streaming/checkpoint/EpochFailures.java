@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which failures of one epoch stop an output. Each handler returns what must
- * restart. Not thread-safe.
+ * Decides which failures of one epoch stop an output. Each handler returns what must restart. Not
+ * thread-safe.
  */
 final class EpochFailures {
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochFailures.class);
@@ -66,7 +66,7 @@ final class EpochFailures {
   }
 
   /** Logs the status of the failed outputs, and can start the next epoch in the same entry. */
- void logFailures(CheckpointLog checkpointLog, boolean endsEpoch) {
+  void logFailures(CheckpointLog checkpointLog, boolean endsEpoch) {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     dataErrors.forEach((outputId, error) ->
         snapshot
@@ -74,13 +74,16 @@ final class EpochFailures {
             .ifPresent(
                 output -> outputErrors.put(outputId, tables.storeError(snapshot, output, error))));
     checkpointLog.failOutputs(outputErrors, failedJoins, endsEpoch);
- outputErrors.clear(); dataErrors.clear(); failedJoins.clear();
+    outputErrors.clear();
+    dataErrors.clear();
+    failedJoins.clear();
   }
 
   Restart handleFailure(OutputFailedException failure) {
     String message = String.valueOf(failure.getMessage());
     outputErrors.put(failure.getOutputId(), message);
-    return new Restart(message, List.of(failure.getOutputId())); }
+    return new Restart(message, List.of(failure.getOutputId()));
+  }
 
   /** Returns empty unless one of {@code outputs} has a future clock. */
   Optional<Restart> handleFutureClocks(List<StreamOutput> outputs, FutureClocks clocks) {
@@ -94,7 +97,10 @@ final class EpochFailures {
     errors.keySet().forEach(outputId -> failedJoins.put(outputId, JoinedVersions.UNKNOWN));
     return errors.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Restart("the now() of %d outputs is in the future".formatted(errors.size()), List.copyOf(errors.keySet())));
+        : Optional.of(
+            new Restart(
+                "the now() of %d outputs is in the future".formatted(errors.size()),
+                List.copyOf(errors.keySet())));
   }
 
   Restart handleFailure(TableCommitException failure) {
@@ -124,7 +130,8 @@ final class EpochFailures {
             "a publication", List.of(failure.outputId()), sqlState, failure.message()));
   }
 
-  Restart handleTaskFailure(StreamReport.TaskFailed failure, Deployment deployment, long nowMillis) {
+  Restart handleTaskFailure(
+      StreamReport.TaskFailed failure, Deployment deployment, long nowMillis) {
     NodeAddress worker = deployment.workers().get(failure.workerIndex());
     Long loadId = failure.loadCheckpointId();
     // Another worker may find a missing state file, if this one has not mounted the warehouse.
@@ -164,8 +171,9 @@ final class EpochFailures {
   private Restart handleOutputFailure(
       String operation, List<String> outputIds, SqlState sqlState, String message) {
     String errorClass = sqlState.getCode().substring(0, 2);
-    boolean isOwnFailure = !TRANSIENT_ERROR_CLASSES.contains(errorClass) && sqlState != SqlState.DISK_FULL;
- if (isOwnFailure) {
+    boolean isOwnFailure =
+        !TRANSIENT_ERROR_CLASSES.contains(errorClass) && sqlState != SqlState.DISK_FULL;
+    if (isOwnFailure) {
       for (String outputId : outputIds) {
         if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
             || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
@@ -187,10 +195,13 @@ final class EpochFailures {
         !outputIds.isEmpty()
             && !TRANSIENT_ERROR_CLASSES.contains(errorClass)
             && !errorClass.equals(RESOURCE_ERROR_CLASS);
-    return new Restart("%s failed: %s"
-        .formatted(
-            operation,
-            isPrivate
-                ? "SQLSTATE %s in a view or sink of the source".formatted(sqlState.getCode()) : message), isOwnFailure ? outputIds : List.of());
+    return new Restart(
+        "%s failed: %s"
+            .formatted(
+                operation,
+                isPrivate
+                    ? "SQLSTATE %s in a view or sink of the source".formatted(sqlState.getCode())
+                    : message),
+        isOwnFailure ? outputIds : List.of());
   }
 }

@@ -49,7 +49,9 @@ final class JoinedTableTracker implements AutoCloseable {
     return !joiningOutputs.isEmpty();
   }
 
-  /** Returns all scans of each output that is new or has a changed table in the local log. Blocks. */
+  /**
+   * Returns all scans of each output that is new or has a changed table in the local log. Blocks.
+   */
   List<CheckpointInterval.JoinedTable> findChangedTables(long checkpointId) {
     List<CheckpointInterval.JoinedTable> changedTables = new ArrayList<>();
     if (joiningOutputs.isEmpty()) {

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+
 /**
  * The outputs of a job, in any status, that are connected by reading views. They are deployed
  * together.

@@ -1,11 +1,9 @@
 package io.crossdock.streaming.checkpoint;
 
-import java.util.OptionalInt;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.crossdock.metadata.MetadataView;
-import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.protocol.stream.CheckpointInterval;
@@ -14,9 +12,6 @@ import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.StreamReport.Acknowledgement;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
 import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
-import io.crossdock.protocol.stream.TaskPhases;
-import io.crossdock.rpc.NodeAddress;
-import io.crossdock.streaming.placement.CheckpointPhases;
 import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +35,7 @@ final class PendingCheckpoint {
 
   private final long id;
   private final CheckpointInterval nextInterval;
-  
+
   private final Map<KeyGroupId, Integer> keyGroupWorkers;
   private final Set<Integer> pendingSources = new TreeSet<>();
   private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers;
@@ -61,7 +57,7 @@ final class PendingCheckpoint {
     this.id = id;
     this.keyGroupWorkers = keyGroupWorkers;
     this.nextInterval = nextInterval;
-    
+
     IntStream.range(0, workerCount).forEach(pendingSources::add);
     pendingKeyGroupWorkers = new HashMap<>(keyGroupWorkers);
     pendingKeyGroupWorkers.keySet().removeIf(key -> rewritingOutputIds.contains(key.outputId()));
@@ -135,7 +131,8 @@ final class PendingCheckpoint {
   }
 
   /** Returns the view that changes the most state files, if any does. */
-  static Optional<String> findLargestStateChange(List<KeyGroupCheckpointed> reports) { return reports.stream()
+  static Optional<String> findLargestStateChange(List<KeyGroupCheckpointed> reports) {
+    return reports.stream()
         .collect(
             Collectors.toMap(
                 keyed -> keyed.task().outputId(),
@@ -154,7 +151,15 @@ final class PendingCheckpoint {
   List<String> listAdvancedOutputIds(MetadataView committed) {
     return getSources().stream()
         .flatMap(source -> source.outputs().stream())
-        .filter(progress -> committed.get(StreamCatalog.OUTPUTS, progress.outputId()).filter(output -> output.spec().sourceIds().contains(progress.sourceId())).isPresent()) .filter(progress -> progress .offsets() .isPast(StreamCatalog.getOffsets(committed, findInput(committed, progress))))
+        .filter(progress ->
+            committed
+                .get(StreamCatalog.OUTPUTS, progress.outputId())
+                .filter(output -> output.spec().sourceIds().contains(progress.sourceId()))
+                .isPresent())
+        .filter(progress ->
+            progress
+                .offsets()
+                .isPast(StreamCatalog.getOffsets(committed, findInput(committed, progress))))
         .map(StreamReport.OutputProgress::outputId)
         .distinct()
         .toList();
@@ -196,7 +201,10 @@ final class PendingCheckpoint {
    */
   List<StreamReport.AppendedFiles> getAppends() {
     return Stream.<Acknowledgement>concat(
-            getKeyGroups().stream().sorted(Comparator.comparingInt(task -> task.appends().size())), sources.stream()) .flatMap(task -> task.appends().stream()).filter(files -> !excludedOutputIds.contains(files.outputId()))
+            getKeyGroups().stream().sorted(Comparator.comparingInt(task -> task.appends().size())),
+            sources.stream())
+        .flatMap(task -> task.appends().stream())
+        .filter(files -> !excludedOutputIds.contains(files.outputId()))
         .toList();
   }
 

@@ -1,10 +1,8 @@
 package io.crossdock.streaming.checkpoint;
 
-import com.google.common.collect.Maps;
-import io.crossdock.protocol.stream.DeploymentId;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -13,7 +11,7 @@ import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.FileSplit;
-import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.MessageBatch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -21,6 +19,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.VersionRange;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -90,24 +89,29 @@ final class Publications {
   }
 
   /** Adds the messages of {@code checkpoint} to the log, and removes the published ones. */
-  void writeBatches(MetadataTransaction transaction, PendingCheckpoint checkpoint, Set<String> staleIds) { Maps.filterKeys(sinks, outputId -> !staleIds.contains(outputId)).forEach((outputId, sink) -> {
-      Outbox.removeBatches(transaction, outputId, sink.publishedId);
-      List<FileSplit> files =
-          checkpoint.getAppends().stream()
-              .filter(appended -> appended.outputId().equals(outputId))
-              .flatMap(appended -> appended.dataFiles().stream())
-              .map(file -> FileSplit.ofFile(file.path(), file.sizeBytes(), file.rowCount(), null))
-              .toList();
-      if (!files.isEmpty()) {
-        Outbox.addBatch(
-            transaction,
-            outputId,
-            new MessageBatch(
-                checkpoint.getId(),
-                files,
-                ClusterVersion.getVersion(transaction.getSnapshot()) >= VersionRange.VERSION_5));
-      }
-    });
+  void writeBatches(
+      MetadataTransaction transaction, PendingCheckpoint checkpoint, Set<String> staleIds) {
+    Maps.filterKeys(sinks, outputId -> !staleIds.contains(outputId))
+        .forEach((outputId, sink) -> {
+          Outbox.removeBatches(transaction, outputId, sink.publishedId);
+          List<FileSplit> files =
+              checkpoint.getAppends().stream()
+                  .filter(appended -> appended.outputId().equals(outputId))
+                  .flatMap(appended -> appended.dataFiles().stream())
+                  .map(file ->
+                      FileSplit.ofFile(file.path(), file.sizeBytes(), file.rowCount(), null))
+                  .toList();
+          if (!files.isEmpty()) {
+            Outbox.addBatch(
+                transaction,
+                outputId,
+                new MessageBatch(
+                    checkpoint.getId(),
+                    files,
+                    ClusterVersion.getVersion(transaction.getSnapshot())
+                        >= VersionRange.VERSION_5));
+          }
+        });
   }
 
   /** Starts a publication for each idle sink that has batches in {@code snapshot}. */
@@ -122,7 +126,9 @@ final class Publications {
         sink.isPublishing = true;
         sender.accept(
             workers.get(Math.floorMod(sink.workerNumber, workers.size())),
-            new StreamCommand.PublishMessages(deployment.job(), deployment.number(),
+            new StreamCommand.PublishMessages(
+                deployment.job(),
+                deployment.number(),
                 outputId,
                 requireNonNull(sink.spec.topic()),
                 sink.spec.plan().context(),

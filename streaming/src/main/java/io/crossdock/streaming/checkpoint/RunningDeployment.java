@@ -1,5 +1,7 @@
 package io.crossdock.streaming.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.KeyGroupId;
@@ -11,21 +13,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The checkpoints of one deployment. It has at most one in progress, and gets the next barrier
  * after that has committed. Times are monotonic. Not thread-safe.
  */
 final class RunningDeployment {
   private final Deployment plan;
- private final Attachment attachment;
+  private final Attachment attachment;
   private final long firstCheckpointId;
- private CheckpointInterval interval;
+  private CheckpointInterval interval;
   private @Nullable PendingCheckpoint pending;
   private long packId;
   private Set<String> staleIds = Set.of();
   private Set<String> omittedIds = Set.of();
- private boolean isOutdated;
+  private boolean isOutdated;
   private long dueMillis;
   private long triggerMillis;
   private long triggerDelayMillis;
@@ -34,15 +36,18 @@ final class RunningDeployment {
   private long lastDurationMillis;
   private boolean isLagging;
 
-  RunningDeployment(Deployment plan, CheckpointInterval interval, long dueMillis, Attachment attachment) {
- this.attachment = attachment;
+  RunningDeployment(
+      Deployment plan, CheckpointInterval interval, long dueMillis, Attachment attachment) {
+    this.attachment = attachment;
     this.plan = plan;
     this.interval = interval;
-    this.dueMillis = dueMillis; firstCheckpointId = interval.checkpointId(); }
+    this.dueMillis = dueMillis;
+    firstCheckpointId = interval.checkpointId();
+  }
 
- boolean isFirstCheckpoint(PendingCheckpoint checkpoint) {
- return checkpoint.getId() == firstCheckpointId;
- }
+  boolean isFirstCheckpoint(PendingCheckpoint checkpoint) {
+    return checkpoint.getId() == firstCheckpointId;
+  }
 
   Deployment getPlan() {
     return plan;
@@ -106,7 +111,8 @@ final class RunningDeployment {
     return plan.outputs().stream()
         .filter(output -> !staleIds.contains(output.getId()))
         .filter(output ->
-            getCheckpoint().hasRewrites() || !plan.rewrites().getOutputIds().contains(output.getId()))
+            getCheckpoint().hasRewrites()
+                || !plan.rewrites().getOutputIds().contains(output.getId()))
         .toList();
   }
 
@@ -145,15 +151,18 @@ final class RunningDeployment {
     return isLagging;
   }
 
-  void markLagging(long nowMillis) { isLagging = true; attachment.recordLag(nowMillis); }
+  void markLagging(long nowMillis) {
+    isLagging = true;
+    attachment.recordLag(nowMillis);
+  }
 
- Attachment getAttachment() {
- return attachment;
- }
+  Attachment getAttachment() {
+    return attachment;
+  }
 
- boolean isAttached() {
- return attachment.isAttached();
- }
+  boolean isAttached() {
+    return attachment.isAttached();
+  }
 
   StreamCommand.Barrier startCheckpoint(
       CheckpointInterval next, long nowMillis, long intervalMillis, Duration timeout) {
@@ -212,7 +221,7 @@ final class RunningDeployment {
     PendingCheckpoint checkpoint = getCheckpoint();
     pending = null;
     omittedIds = staleIds;
- lastDurationMillis = reportMillis - triggerMillis;
+    lastDurationMillis = reportMillis - triggerMillis;
     plan.joinedTables().releaseLoadsBefore(checkpoint.getFirstUnloadedId());
     plan.tableReaders().releaseVersions(checkpoint.getId(), plan.rewrites().getOutputIds());
     if (!plan.hasRewrites()) {

@@ -121,8 +121,8 @@ final class StateRewrites {
   /**
    * A view changes in the commit of its {@code readers}. Those of a first scan are new too, and
    * join its rewrite; later ones must keep taking events. A rewrite reads the other views as they
-   * were at the deployment's start, so after its first scan, a reader takes a table's changes in the
-   * checkpoint of its views.
+   * were at the deployment's start, so after its first scan, a reader takes a table's changes in
+   * the checkpoint of its views.
    */
   private static boolean canDeferScan(
       MetadataSnapshot snapshot, StreamOutput output, List<StreamOutput> readers) {

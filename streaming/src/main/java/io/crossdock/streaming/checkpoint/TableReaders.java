@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
  * {@link ViewCursor}. Not thread-safe.
  */
 final class TableReaders implements AutoCloseable {
-  /** A larger difference restarts the deployment, after which it does not delay the other outputs. */
+  /**
+   * A larger difference restarts the deployment, after which it does not delay the other outputs.
+   */
   private static final long MAX_INTERVAL_BYTES = 64L << 20;
 
   /** A stage of table changes. */
@@ -166,10 +168,10 @@ final class TableReaders implements AutoCloseable {
   }
 
   boolean hasTables() {
- return !readers.isEmpty();
- }
+    return !readers.isEmpty();
+  }
 
- boolean needsRestart() {
+  boolean needsRestart() {
     return needsRestart;
   }
 

@@ -53,8 +53,8 @@ public final class ViewErasure {
 
   /**
    * Returns the outputs with a request that any checkpoint of {@code deployment} fulfils. A
-   * deployment's first interval brings each output to the current versions of its inputs, unless the
-   * output or a view above it is stopped or is being rewritten.
+   * deployment's first interval brings each output to the current versions of its inputs, unless
+   * the output or a view above it is stopped or is being rewritten.
    */
   static List<StreamOutput> listFulfilledOutputs(MetadataView view, Deployment deployment) {
     Set<String> liveIds =

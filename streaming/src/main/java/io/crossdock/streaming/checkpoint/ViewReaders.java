@@ -24,9 +24,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the outputs that read views up to date in one deployment. An output that has missed changes
- * first scans the difference from its {@link ViewCursor}. A small difference is part of the first
- * checkpoint, and a large one is a {@linkplain StateRewrites rewrite}. Not thread-safe.
+ * Brings the outputs that read views up to date in one deployment. An output that has missed
+ * changes first scans the difference from its {@link ViewCursor}. A small difference is part of the
+ * first checkpoint, and a large one is a {@linkplain StateRewrites rewrite}. Not thread-safe.
  */
 final class ViewReaders implements AutoCloseable {
   private final MetadataSnapshot start;
@@ -123,7 +123,10 @@ final class ViewReaders implements AutoCloseable {
    */
   void detachReaders(
       MetadataTransaction transaction,
-      List<StreamOutput> members, Set<String> liveIds, Set<String> rewritingIds) { for (StreamOutput output : members) {
+      List<StreamOutput> members,
+      Set<String> liveIds,
+      Set<String> rewritingIds) {
+    for (StreamOutput output : members) {
       for (String viewId : output.spec().plan().listViewIds()) {
         if ((!liveIds.contains(output.getId()) || rewritingIds.contains(viewId))
             && ViewCursor.findCursor(start, output.getId(), viewId).isEmpty()) {

@@ -1,18 +1,18 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.streaming.placement.JobHistory;
+import io.crossdock.streaming.placement.KafkaReachability;
+import io.crossdock.streaming.placement.SlowWorkerDetector;
+import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
-import io.crossdock.protocol.stream.JobEpoch;
-import io.crossdock.streaming.placement.JobHistory;
-import io.crossdock.streaming.placement.KafkaReachability;
-import io.crossdock.streaming.placement.SlowWorkerDetector;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +27,7 @@ final class WorkerHealth {
   private final JobHistory history;
   private final SlowWorkerDetector slowWorkers = new SlowWorkerDetector();
   private final KafkaReachability kafkaReachability = new KafkaReachability();
- private final Map<RunningDeployment, PendingCheckpoint> latestCheckpoints = new LinkedHashMap<>();
+  private final Map<RunningDeployment, PendingCheckpoint> latestCheckpoints = new LinkedHashMap<>();
 
   WorkerHealth(JobEpoch job, JobHistory history) {
     this.job = job;
@@ -39,7 +39,9 @@ final class WorkerHealth {
    * one deployment whose load is uneven.
    */
   void recordCheckpoints(
-      Map<RunningDeployment, PendingCheckpoint> committed, Deployments deployments, long nowMillis) {
+      Map<RunningDeployment, PendingCheckpoint> committed,
+      Deployments deployments,
+      long nowMillis) {
     boolean isFirstCommit = latestCheckpoints.isEmpty();
     latestCheckpoints.keySet().retainAll(Set.copyOf(deployments.getAll()));
     committed.forEach((deployment, checkpoint) -> {
@@ -53,13 +55,16 @@ final class WorkerHealth {
     // So does the load of a rewrite.
     if (deployments.getAll().stream().noneMatch(deployment -> deployment.getPlan().hasRewrites())) {
       List<TaskTime> keyedTimes =
-          latestCheckpoints.values().stream().flatMap(checkpoint -> checkpoint.listKeyedTimes().stream()).toList();
+          latestCheckpoints.values().stream()
+              .flatMap(checkpoint -> checkpoint.listKeyedTimes().stream())
+              .toList();
 
       // The time of a task that loads tables does not depend on its events.
       List<TaskTime> sourceTimes =
           sources.stream()
               .filter(source -> source.firstUnloadedId() == Long.MAX_VALUE)
-              .map(source -> new TaskTime("", source.workerIndex(), source.cpuNanos(), source.eventCount()))
+              .map(source ->
+                  new TaskTime("", source.workerIndex(), source.cpuNanos(), source.eventCount()))
               .toList();
       for (int index : slowWorkers.findSlowWorkers(keyedTimes, sourceTimes)) {
         NodeAddress worker = deployments.getWorkers().get(index);
@@ -75,7 +80,8 @@ final class WorkerHealth {
   }
 
   /** Returns one report for each worker. */
-  private static List<StreamReport.SourceCheckpointed> combineSources(Collection<PendingCheckpoint> checkpoints) {
+  private static List<StreamReport.SourceCheckpointed> combineSources(
+      Collection<PendingCheckpoint> checkpoints) {
     return checkpoints.stream()
         .flatMap(checkpoint -> checkpoint.getSources().stream())
         .collect(Collectors.groupingBy(StreamReport.SourceCheckpointed::workerIndex))

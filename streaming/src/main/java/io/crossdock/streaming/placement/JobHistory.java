@@ -1,7 +1,5 @@
 package io.crossdock.streaming.placement;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.plan.stream.OutputSpec;
@@ -12,8 +10,10 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -53,15 +53,16 @@ public final class JobHistory {
 
   /** By output id, the cause of its deployment's restart, until that commits. */
   private final Map<String, String> restartErrors = new HashMap<>();
+
   private final Set<String> detachedOutputIds = new HashSet<>();
- private final BrokenLinks brokenLinks = new BrokenLinks();
+  private final BrokenLinks brokenLinks = new BrokenLinks();
   private final Map<String, String> publicationErrors = new HashMap<>();
   private final SmallOutputs smallOutputs = new SmallOutputs();
   private final PackPolicy packPolicy = new PackPolicy();
   private final RetentionClock retentionClock = new RetentionClock();
   private final Map<String, NodeAddress> keyGroupOwners = new HashMap<>();
   private int consecutiveFailureCount;
-  
+
   private int timeoutDoublings;
   private @Nullable String lastError;
   private long nextResumeMillis = Long.MIN_VALUE;
@@ -136,7 +137,10 @@ public final class JobHistory {
   public synchronized Duration recordRestart(Collection<String> outputIds, String error) {
     outputIds.forEach(outputId -> restartErrors.put(outputId, error));
     return computeRestartDelay(
-        outputIds.stream().mapToInt(outputId -> outputFailureCounts.getOrDefault(outputId, 0)).max().orElse(0));
+        outputIds.stream()
+            .mapToInt(outputId -> outputFailureCounts.getOrDefault(outputId, 0))
+            .max()
+            .orElse(0));
   }
 
   public synchronized void recordFailure(String error) {
@@ -150,7 +154,7 @@ public final class JobHistory {
    */
   public synchronized int recordOutputFailure(String outputId) {
     recoveryCheckpointCounts.remove(outputId);
- return outputFailureCounts.merge(outputId, 1, Integer::sum);
+    return outputFailureCounts.merge(outputId, 1, Integer::sum);
   }
 
   /** Returns false if the previous resume of failed outputs is too recent. */
@@ -164,7 +168,7 @@ public final class JobHistory {
 
   public synchronized void recordOutputProgress(String outputId) {
     outputFailureCounts.remove(outputId);
- recoveryCheckpointCounts.remove(outputId);
+    recoveryCheckpointCounts.remove(outputId);
   }
 
   /**
@@ -218,7 +222,9 @@ public final class JobHistory {
   /** Returns zero after the first failure, and then a delay that doubles from 100 ms. */
   private static Duration computeRestartDelay(int failureCount) {
     return Duration.ofMillis(
-        failureCount <= 1 ? 0 : Math.min(MAX_RESTART_DELAY.toMillis(), 25L << Math.min(failureCount, 16)));
+        failureCount <= 1
+            ? 0
+            : Math.min(MAX_RESTART_DELAY.toMillis(), 25L << Math.min(failureCount, 16)));
   }
 
   public synchronized List<Checkpoint> getCheckpoints() {
@@ -237,7 +243,9 @@ public final class JobHistory {
 
   /** Returns what currently keeps a running output from making progress, if anything. */
   public synchronized @Nullable String findError(String outputId) {
-    return lastError == null ? restartErrors.getOrDefault(outputId, publicationErrors.get(outputId)) : lastError;
+    return lastError == null
+        ? restartErrors.getOrDefault(outputId, publicationErrors.get(outputId))
+        : lastError;
   }
 
   public synchronized JobCounters getCounters() {

@@ -1,9 +1,9 @@
 package io.crossdock.streaming.placement;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import io.crossdock.plan.stream.OutputSpec;
@@ -36,10 +36,15 @@ public final class Placement {
         .toList();
   }
 
-  /** Returns the index in {@code workers} of each key group. Those of a stage are in order.
-   * The key groups of the outputs {@code runningIds} stay, and count towards the load. */
+  /**
+   * Returns the index in {@code workers} of each key group. Those of a stage are in order. The key
+   * groups of the outputs {@code runningIds} stay, and count towards the load.
+   */
   public static Map<KeyGroupId, Integer> assignTasks(
-      List<OutputSpec> outputs, List<NodeAddress> workers, Map<String, NodeAddress> owners, Set<String> runningIds) {
+      List<OutputSpec> outputs,
+      List<NodeAddress> workers,
+      Map<String, NodeAddress> owners,
+      Set<String> runningIds) {
     Map<String, KeyGroupId> firstTasks = new HashMap<>();
     Map<String, Integer> keyGroupCounts = new HashMap<>();
     for (OutputSpec spec : outputs) {
@@ -51,8 +56,11 @@ public final class Placement {
     }
     Map<KeyGroupId, Integer> assignment = new LinkedHashMap<>();
     Map<String, NodeAddress> fixedOwners =
-        Map.copyOf(Maps.filterKeys(owners, key -> runningIds.contains(key.substring(0, key.indexOf('/')))));
-    assignKeyGroups(keyGroupCounts, workers, owners, fixedOwners).forEach((stageName, workerIndexes) -> {
+        Map.copyOf(
+            Maps.filterKeys(
+                owners, key -> runningIds.contains(key.substring(0, key.indexOf('/')))));
+    assignKeyGroups(keyGroupCounts, workers, owners, fixedOwners)
+        .forEach((stageName, workerIndexes) -> {
           KeyGroupId first = requireNonNull(firstTasks.get(stageName));
           for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
             assignment.put(
@@ -78,7 +86,9 @@ public final class Placement {
   }
 
   private static Map<String, List<Integer>> assignKeyGroups(
-      Map<String, Integer> keyGroupCounts, List<NodeAddress> workers, Map<String, NodeAddress> owners,
+      Map<String, Integer> keyGroupCounts,
+      List<NodeAddress> workers,
+      Map<String, NodeAddress> owners,
       Map<String, NodeAddress> fixedOwners) {
     owners.keySet().removeAll(fixedOwners.keySet());
     Map<String, List<String>> keysByStage = new TreeMap<>();
@@ -96,7 +106,7 @@ public final class Placement {
       owners.clear();
     }
     owners.putAll(fixedOwners);
- int evenLoad = (allKeys.size() + fixedOwners.size()) / workers.size();
+    int evenLoad = (allKeys.size() + fixedOwners.size()) / workers.size();
     Multiset<NodeAddress> totalLoads = HashMultiset.create(owners.values());
     Map<String, List<Integer>> assignments = new TreeMap<>();
     keysByStage.forEach((stageName, keys) -> {

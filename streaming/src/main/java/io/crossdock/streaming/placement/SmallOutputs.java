@@ -42,7 +42,8 @@ public final class SmallOutputs {
         : output;
   }
 
-  /** Returns the ids of those of the deployed {@code outputs} that a restart would resize. */ public synchronized Set<String> recordCheckpoint(
+  /** Returns the ids of those of the deployed {@code outputs} that a restart would resize. */
+  public synchronized Set<String> recordCheckpoint(
       MetadataView view,
       List<StreamOutput> outputs,
       List<StreamReport.KeyGroupCheckpointed> tasks) {
@@ -53,10 +54,18 @@ public final class SmallOutputs {
     for (StreamOutput output : outputs) {
       List<StreamReport.KeyGroupCheckpointed> own =
           tasksByOutput.getOrDefault(output.getId(), List.of());
-      boolean isChanged = false; if (outputIds.contains(output.getId())) { isChanged =
+      boolean isChanged = false;
+      if (outputIds.contains(output.getId())) {
+        isChanged =
             !isWithinLimits(view, output, own, HYSTERESIS) && outputIds.remove(output.getId());
       } else if (canMerge && output.spec().keyGroupCount() > 1 && !own.isEmpty()) {
-        isChanged = isWithinLimits(view, output, own, 1) && outputIds.add(output.getId()); } if (isChanged) { resizedIds.add(output.getId()); } } return resizedIds;
+        isChanged = isWithinLimits(view, output, own, 1) && outputIds.add(output.getId());
+      }
+      if (isChanged) {
+        resizedIds.add(output.getId());
+      }
+    }
+    return resizedIds;
   }
 
   private static boolean isWithinLimits(

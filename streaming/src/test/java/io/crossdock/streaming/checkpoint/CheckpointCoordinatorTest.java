@@ -368,7 +368,7 @@ class CheckpointCoordinatorTest {
               tables,
               Runnable::run,
               history);
-      
+
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
           && nowMillis < endMillis) {
         nowMillis = Math.min(endMillis, coordinator.getDeadlineMillis());
@@ -442,8 +442,13 @@ class CheckpointCoordinatorTest {
         throw new StackOverflowError();
       }
       if (command instanceof StreamCommand.StartDeployments start) {
- start.deployments().stream().filter(deploy -> deploy.outputs().getFirst().spec().outputId().equals("view"))
- .forEach(deploy -> { viewStartMillis = nowMillis; restoredViewClocks.add(deploy.interval().getNowMicros("view")); }); }
+        start.deployments().stream()
+            .filter(deploy -> deploy.outputs().getFirst().spec().outputId().equals("view"))
+            .forEach(deploy -> {
+              viewStartMillis = nowMillis;
+              restoredViewClocks.add(deploy.interval().getNowMicros("view"));
+            });
+      }
       workers.handleCommand(worker, command, reports::add);
     }
   }

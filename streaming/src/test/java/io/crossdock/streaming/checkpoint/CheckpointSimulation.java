@@ -55,8 +55,8 @@ import java.util.stream.LongStream;
 /**
  * Runs real coordinators and their log entries against simulated workers, under a seeded schedule
  * of faults: worker crashes, freezes, stalls and drains, task failures, full disks, failed and
- * ambiguous commits, duplicate reports, concurrent table writes, outputs that pause, lag or fail alone, and failovers after which the old
- * master keeps running for a while.
+ * ambiguous commits, duplicate reports, concurrent table writes, outputs that pause, lag or fail
+ * alone, and failovers after which the old master keeps running for a while.
  */
 final class CheckpointSimulation {
   static final String JOB_ID = "job";
@@ -85,8 +85,8 @@ final class CheckpointSimulation {
   private long nowMillis;
   private long sequence;
   private long verifiedIndex;
- private long viewLagEndMillis;
- private int viewFailureCount;
+  private long viewLagEndMillis;
+  private int viewFailureCount;
 
   CheckpointSimulation(long seed) {
     random = new Random(seed);
@@ -194,7 +194,9 @@ final class CheckpointSimulation {
       case 9, 10 -> {
         String outputId = OUTPUT_IDS.get(random.nextInt(OUTPUT_IDS.size()));
         setStatus(outputId, StreamOutput.Status.PAUSED);
-        schedule(random.nextInt(1 << random.nextInt(14)), () -> setStatus(outputId, StreamOutput.Status.RUNNING));
+        schedule(
+            random.nextInt(1 << random.nextInt(14)),
+            () -> setStatus(outputId, StreamOutput.Status.RUNNING));
       }
       case 11 -> viewLagEndMillis = nowMillis + random.nextInt(15_000);
       case 12 -> {
@@ -242,10 +244,19 @@ final class CheckpointSimulation {
   /** The coordinators learn of the statement after a delay. */
   private void setStatus(String outputId, StreamOutput.Status status) {
     store.update(transaction ->
-        transaction.put(StreamCatalog.OUTPUTS, outputId,
-            transaction.get(StreamCatalog.OUTPUTS, outputId).orElseThrow().withStatus(status, null)));
-    schedule(random.nextInt(1000), () ->
-        List.copyOf(runners).forEach(runner -> runner.deliverEvent(new CheckpointCoordinator.OutputsChanged())));
+        transaction.put(
+            StreamCatalog.OUTPUTS,
+            outputId,
+            transaction
+                .get(StreamCatalog.OUTPUTS, outputId)
+                .orElseThrow()
+                .withStatus(status, null)));
+    schedule(
+        random.nextInt(1000),
+        () ->
+            List.copyOf(runners)
+                .forEach(
+                    runner -> runner.deliverEvent(new CheckpointCoordinator.OutputsChanged())));
   }
 
   private void loseWorker(NodeAddress worker) {
@@ -482,8 +493,13 @@ final class CheckpointSimulation {
     }
 
     private void receiveReport(StreamReport report) {
-      long lagMillis = report instanceof StreamReport.KeyGroupCheckpointed ? Math.max(0, viewLagEndMillis - nowMillis) : 0;
- do { schedule(lagMillis + random.nextInt(400),
+      long lagMillis =
+          report instanceof StreamReport.KeyGroupCheckpointed
+              ? Math.max(0, viewLagEndMillis - nowMillis)
+              : 0;
+      do {
+        schedule(
+            lagMillis + random.nextInt(400),
             () -> deliverEvent(new CheckpointCoordinator.ReportReceived(report)));
       } while (drawFault(0.05));
     }

@@ -1,18 +1,17 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.DeploymentId;
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateKey;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.FileChanges;
-import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -22,7 +21,6 @@ import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,7 +98,13 @@ final class SimulatedWorkers {
         tasksByWorker.remove(worker, tasks.deploy.id());
         tasks.master.accept(
             new StreamReport.TaskFailed(
-                tasks.deploy.id(), tasks.deploy.workerIndex(), List.of("view"), sqlState, "injected", null, null));
+                tasks.deploy.id(),
+                tasks.deploy.workerIndex(),
+                List.of("view"),
+                sqlState,
+                "injected",
+                null,
+                null));
       }
     }
   }
@@ -118,7 +122,9 @@ final class SimulatedWorkers {
       case StreamCommand.StartDeployments start -> {
         minimumEpochs.put(worker, command.job().epoch());
         deployments.keySet().removeIf(id -> !id.job().equals(command.job()));
-        start.deployments().forEach(deploy -> deployments.put(deploy.id(), new Tasks(deploy, master)));
+        start
+            .deployments()
+            .forEach(deploy -> deployments.put(deploy.id(), new Tasks(deploy, master)));
       }
       case StreamCommand.StopDeployment stop ->
           deployments.remove(new DeploymentId(stop.job(), stop.deploymentNumber()));
@@ -128,7 +134,9 @@ final class SimulatedWorkers {
           Tasks tasks = deployments.get(id);
           if (tasks != null) {
             for (String outputId : tasks.offsets.keySet()) {
-              assertThat(deploymentsByCheckpoint.computeIfAbsent(outputId + barrier.checkpointId(), _ -> id))
+              assertThat(
+                      deploymentsByCheckpoint.computeIfAbsent(
+                          outputId + barrier.checkpointId(), _ -> id))
                   .as("the deployment of checkpoint %d of %s", barrier.checkpointId(), outputId)
                   .isEqualTo(id);
             }
@@ -304,7 +312,8 @@ final class SimulatedWorkers {
             TaskPhases.NONE));
   }
 
-  private void compactFiles(DeploymentId id, StreamCommand.CompactFiles command, Consumer<StreamReport> master) {
+  private void compactFiles(
+      DeploymentId id, StreamCommand.CompactFiles command, Consumer<StreamReport> master) {
     List<List<Long>> inputs =
         command.fileGroups().getFirst().stream()
             .map(file -> tables.readFile(file.path()))
@@ -314,7 +323,8 @@ final class SimulatedWorkers {
         tables.writeFile(
             command.target().directory(), inputs.stream().flatMap(List::stream).toList());
     master.accept(
-        new StreamReport.FilesCompacted(id,
+        new StreamReport.FilesCompacted(
+            id,
             command.compactionId(),
             List.of(merged),
             inputs.size() == command.fileGroups().getFirst().size()

@@ -1,12 +1,12 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.DeploymentId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.KeyGroupId;
@@ -62,9 +62,11 @@ class SmallOutputsTest {
             0,
             0,
             TaskPhases.NONE);
-    return smallOutputs.recordCheckpoint(
-        MetadataSnapshot.EMPTY.withEntries(StreamCatalog.OUTPUTS, outputs),
-        List.of(smallOutputs.resizeOutput(view)),
-        List.of(task)).contains("view");
+    return smallOutputs
+        .recordCheckpoint(
+            MetadataSnapshot.EMPTY.withEntries(StreamCatalog.OUTPUTS, outputs),
+            List.of(smallOutputs.resizeOutput(view)),
+            List.of(task))
+        .contains("view");
   }
 }

@@ -13,7 +13,6 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.rpc.VersionRange;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.DeploymentId;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport.OutputProgress;
 import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;

@@ -1,9 +1,9 @@
 package io.crossdock.streaming.placement;
 
-import io.crossdock.protocol.stream.DeploymentId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.TaskPhases;

@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.storage.FilePack;
 import io.crossdock.storage.IoClass;
@@ -12,7 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The {@link FilePack}s of one epoch on this worker, which its deployments share. A pack is written
  * when all their tasks have finished it. A deployment that lags writes its remaining files by

@@ -40,7 +40,8 @@ final class CompactionTask implements CooperativeTask {
     worker = deployment.getWorker();
     context =
         deployment.createContext(
-            WorkloadClass.BATCH, deployment.getDeploy().outputs().getFirst().spec().plan().context());
+            WorkloadClass.BATCH,
+            deployment.getDeploy().outputs().getFirst().spec().plan().context());
     builds = new SharedJoinBuilds(context::createReservation);
     rewrites =
         SequentialSource.concatenate(

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+
 /**
  * The deployments of one epoch of a stream job on this worker, what they share, and their
  * connection to the coordinator. One thread at a time handles the commands; the other methods are
@@ -64,7 +65,7 @@ final class DeployedJob {
 
   void startDeployments(List<StreamCommand.Deploy> deploys, StateBudget budget) {
     deleteUnreferencedSegments(deploys);
- boolean isFirstStart = deployments.isEmpty();
+    boolean isFirstStart = deployments.isEmpty();
     List<Subscription> subscriptions = new ArrayList<>();
     for (StreamCommand.Deploy deploy : deploys) {
       LocalDeployment deployment = new LocalDeployment(this, deploy, budget, isFirstStart);

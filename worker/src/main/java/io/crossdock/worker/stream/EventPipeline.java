@@ -1,6 +1,5 @@
 package io.crossdock.worker.stream;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -28,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,10 @@ final class EventPipeline implements AutoCloseable {
   private long intervalStartMicros;
 
   EventPipeline(
-      LocalDeployment deployment, Consumer<List<String>> activeOutputListener, StreamCommand.OutputState output, String sourceId) {
+      LocalDeployment deployment,
+      Consumer<List<String>> activeOutputListener,
+      StreamCommand.OutputState output,
+      String sourceId) {
     this.sourceId = sourceId;
     clusterVersion = deployment.getDeploy().clusterVersion();
     OutputSpec spec = output.spec();

@@ -64,7 +64,11 @@ final class JobGraph {
       for (int keyGroup = 0; keyGroup < node.getKeyGroupWorkers().size(); keyGroup++) {
         gateIds.put(
             node.getKeyGroupId(keyGroup),
-            new GateId(deploy.id().job().jobId(), deploy.id().job().epoch(), deploy.id().number(), gateIds.size()));
+            new GateId(
+                deploy.id().job().jobId(),
+                deploy.id().job().epoch(),
+                deploy.id().number(),
+                gateIds.size()));
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.crossdock.worker.stream;
 
-import io.crossdock.plan.CpuShare;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +12,7 @@ import io.crossdock.execution.state.KeyedOperators;
 import io.crossdock.execution.state.StateContext;
 import io.crossdock.execution.state.StateSnapshot;
 import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,8 @@ final class KeyedTask extends StreamTask {
     id = node.getKeyGroupId(keyGroup);
     outputIds = List.of(id.outputId());
     senderInputs = deployment.getGraph().getSenderInputs(node);
-    viewWriter = new ViewWriter(deployment, node.getSpec(), () -> requireNonNull(pipeline).getErrors());
+    viewWriter =
+        new ViewWriter(deployment, node.getSpec(), () -> requireNonNull(pipeline).getErrors());
     pipelines = new PipelineGroup(deployment, this::setActiveOutputIds);
     progress = new ProgressReporter(deployment, id);
   }
@@ -120,10 +121,12 @@ final class KeyedTask extends StreamTask {
                 index -> KeyedOperators.createChannelFormat(spec, node.stage(), index).types())
             .toList();
     InputGate gate =
-        deployment.getWorker()
+        deployment
+            .getWorker()
             .channels()
             .openGate(
-                deployment.getGraph().getGateId(id), senderInputs.stream().map(inputTypes::get).toList());
+                deployment.getGraph().getGateId(id),
+                senderInputs.stream().map(inputTypes::get).toList());
     state = new OpenState(gate, operator, context.createReservation(), context);
     state.memory().setRevocationListener(this::wakeUp);
     budget.addTask();
@@ -282,7 +285,8 @@ final class KeyedTask extends StreamTask {
     CheckpointInterval first = deployment.getDeploy().interval();
     StreamCommand.Barrier command =
         node.output().isRewriting()
-            ? new StreamCommand.Barrier(deployment.getId().number(), first.checkpointId(), first, false)
+            ? new StreamCommand.Barrier(
+                deployment.getId().number(), first.checkpointId(), first, false)
             : trigger.getAndSet(null);
     if (command == null) {
       return false;
@@ -313,7 +317,8 @@ final class KeyedTask extends StreamTask {
     long barrierNanos = System.nanoTime();
     List<RangeManifest> ranges = migration == null ? List.of() : migration.takeRemovedRanges();
     CompletableFuture<?> acknowledgement =
-        deployment.watchFailure(
+        deployment
+            .watchFailure(
                 id.outputId(),
                 step.snapshot()
                     .thenApply(snapshot -> collectChanges(checkpointId, snapshot, ranges)))

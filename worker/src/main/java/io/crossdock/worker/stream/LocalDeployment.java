@@ -1,10 +1,5 @@
 package io.crossdock.worker.stream;
 
-import io.crossdock.plan.CpuShare;
-import io.crossdock.protocol.stream.DeploymentId;
-import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
-import java.util.HashSet;
-import java.util.stream.Stream;
 import com.google.common.base.Throwables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.channel.GateId;
@@ -12,13 +7,13 @@ import io.crossdock.exchange.channel.OutputChannel;
 import io.crossdock.exchange.channel.ReceiverUnreachableException;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
-import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
-import io.crossdock.rpc.Connection;
+import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
 import io.crossdock.rpc.Failures;
-import io.crossdock.rpc.Lane;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -28,13 +23,14 @@ import io.crossdock.worker.context.TaskFailures;
 import io.crossdock.worker.context.WorkerContext;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,10 +58,13 @@ final class LocalDeployment {
   private int acknowledgementCount = 1;
 
   private volatile boolean isStopped;
- private volatile boolean isAttached;
+  private volatile boolean isAttached;
 
   /** Creates the tasks, without starting them. */
-  LocalDeployment(DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget, boolean isAttached) { this.job = job; this.isAttached = isAttached;
+  LocalDeployment(
+      DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget, boolean isAttached) {
+    this.job = job;
+    this.isAttached = isAttached;
     this.deploy = deploy;
     worker = job.getWorker();
     graph = new JobGraph(deploy);
@@ -138,7 +137,11 @@ final class LocalDeployment {
   TaskContext createContext(WorkloadClass workloadClass, EvaluationContext evaluationContext) {
     String name =
         "task-%d-%d-%d-%d"
-            .formatted(getId().job().epoch(), getId().number(), deploy.workerIndex(), contextCount.incrementAndGet());
+            .formatted(
+                getId().job().epoch(),
+                getId().number(),
+                deploy.workerIndex(),
+                contextCount.incrementAndGet());
     return new TaskContext(
         worker,
         new SegmentId(getId().job().jobId(), name),
@@ -159,7 +162,7 @@ final class LocalDeployment {
   /** Announces the reports of a checkpoint to its pack, before any task gets the barrier. */
   void prepareCheckpoint(StreamCommand.Barrier barrier) {
     isAttached = barrier.isAttached();
- packIds.remove(barrier.checkpointId() - 1);
+    packIds.remove(barrier.checkpointId() - 1);
     packIds.put(barrier.nextInterval().checkpointId(), barrier.nextInterval().packId());
     job.getPacks().expectReports(getPackId(barrier.checkpointId()), acknowledgementCount);
   }
@@ -188,10 +191,7 @@ final class LocalDeployment {
         .whenComplete((_, failure) -> {
           if (failure != null && !isStopped) {
             LOG.warn(
-                "Compaction {} of stream job {} failed",
-                command.compactionId(),
-                getId(),
-                failure);
+                "Compaction {} of stream job {} failed", command.compactionId(), getId(), failure);
           }
           sendReport(
               new StreamReport.FilesCompacted(
@@ -209,17 +209,17 @@ final class LocalDeployment {
   }
 
   /** See {@link StreamCommand.Barrier}. */
- boolean isAttached() {
- return isAttached;
- }
+  boolean isAttached() {
+    return isAttached;
+  }
 
- boolean isStopped() {
+  boolean isStopped() {
     return isStopped;
   }
 
   void stopTasks() {
     isStopped = true;
-    
+
     publishers.values().forEach(MessagePublisher::close);
     handles.forEach(TaskHandle::cancel);
   }
@@ -233,7 +233,9 @@ final class LocalDeployment {
       sendReport(report);
       return;
     }
-    job.getPacks().recordReport(getPackId(report.checkpointId())).thenRun(() -> sendReport(report))
+    job.getPacks()
+        .recordReport(getPackId(report.checkpointId()))
+        .thenRun(() -> sendReport(report))
         .exceptionally(failure -> {
           reportFailure(List.of(), failure);
           return null;

@@ -91,7 +91,9 @@ final class MessagePublisher implements AutoCloseable {
         }
         deployment.sendReport(
             new StreamReport.MessagesPublished(
-                deployment.getId(), command.outputId(), command.batches().getLast().checkpointId()));
+                deployment.getId(),
+                command.outputId(),
+                command.batches().getLast().checkpointId()));
       }
     } catch (RuntimeException | ExecutionException | TimeoutException e) {
       QueryException error =
@@ -102,7 +104,8 @@ final class MessagePublisher implements AutoCloseable {
                     SqlState.IO_ERROR,
                     "a read of committed messages took more than %d s"
                         .formatted(READ_TIMEOUT_SECONDS));
-            default -> deployment.classifyMissingFile(TaskFailures.toQueryException(Failures.unwrap(e)));
+            default ->
+                deployment.classifyMissingFile(TaskFailures.toQueryException(Failures.unwrap(e)));
           };
       deployment.sendReport(
           new StreamReport.PublicationFailed(

@@ -1,6 +1,5 @@
 package io.crossdock.worker.stream;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -12,6 +11,7 @@ import io.crossdock.protocol.stream.StreamReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

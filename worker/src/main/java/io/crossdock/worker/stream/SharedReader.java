@@ -1,11 +1,8 @@
 package io.crossdock.worker.stream;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.connectors.json.JsonDecoder;
-import io.crossdock.connectors.kafka.ConfirmedEnds;
 import io.crossdock.connectors.kafka.EndOffsetMonitor;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.RecordChunk;
@@ -21,8 +18,10 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +94,8 @@ final class SharedReader implements AutoCloseable {
                     Collectors.toList()))
             .values()
             .stream()
-            .map(members -> createGroup(members, source)).collect(Collectors.toCollection(ArrayList::new));
+            .map(members -> createGroup(members, source))
+            .collect(Collectors.toCollection(ArrayList::new));
     Map<Integer, LogPosition> startPositions = new HashMap<>();
     Map<Integer, Long> schemaFingerprints = new HashMap<>();
     for (EventPipeline pipeline : pipelines) {
@@ -210,7 +210,8 @@ final class SharedReader implements AutoCloseable {
                 members.stream().flatMap(pipeline -> pipeline.getColumnNames().stream()))
             .distinct()
             .toList();
-    return new DecodingGroup(new ArrayList<>(members), columnNames, new RecordDecoder(declared, columnNames));
+    return new DecodingGroup(
+        new ArrayList<>(members), columnNames, new RecordDecoder(declared, columnNames));
   }
 
   List<String> getOutputIds() {

@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.connectors.kafka.EndOffsetMonitor;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.execution.operator.Resources;
@@ -24,7 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Reads this worker's partitions of one source for the subscriptions that are at about the same
  * offsets, and injects their barriers. It reads the next chunk when all have processed the current
@@ -75,7 +77,10 @@ final class SourceTask extends StreamTask {
   private CompletableFuture<?> barrierTimer = CompletableFuture.completedFuture(true);
 
   SourceTask(
-      SourceTasks tasks, List<Subscription> members, EndOffsetMonitor monitor, boolean mayJoinOtherTask) {
+      SourceTasks tasks,
+      List<Subscription> members,
+      EndOffsetMonitor monitor,
+      boolean mayJoinOtherTask) {
     this.tasks = tasks;
     this.members = new ArrayList<>(members);
     this.monitor = monitor;
@@ -168,7 +173,10 @@ final class SourceTask extends StreamTask {
   private CpuShare selectCpuShare() {
     return members.stream()
         .map(Subscription::getCpuShare)
-        .max(Comparator.comparingInt(CpuShare::weight).thenComparing(CpuShare.DEFAULT::equals).thenComparing(CpuShare::groupName))
+        .max(
+            Comparator.comparingInt(CpuShare::weight)
+                .thenComparing(CpuShare.DEFAULT::equals)
+                .thenComparing(CpuShare::groupName))
         .orElseThrow();
   }
 
@@ -186,7 +194,9 @@ final class SourceTask extends StreamTask {
     boolean acceptsMembers = reader == null || !reader.isBounded();
     List<Subscription> rejected = new ArrayList<>();
     for (Subscription member : newMembers) {
-      if (acceptsMembers && !members.getFirst().needsBoundedReader() && isNear(position, getPosition(member))) {
+      if (acceptsMembers
+          && !members.getFirst().needsBoundedReader()
+          && isNear(position, getPosition(member))) {
         member.attachTo(this);
         members.add(member);
         needsNewReader = true;
@@ -298,7 +308,7 @@ final class SourceTask extends StreamTask {
     if (splitIfDelayed()) {
       return true;
     }
-    
+
     setActiveOutputIds(getReader().getOutputIds());
     try {
       return readChunk(blockers);
@@ -385,7 +395,10 @@ final class SourceTask extends StreamTask {
       long intervalRecordMillis = recordMillis;
       recordMillis = -1;
       Map<String, Boolean> reachability =
-          getReader().isReachable().map(value -> Map.of(member.getSourceId(), value)).orElse(Map.of());
+          getReader()
+              .isReachable()
+              .map(value -> Map.of(member.getSourceId(), value))
+              .orElse(Map.of());
       long firstUnloadedId = pipeline.getStages().getFirstUnloadedId();
       hasPassedBarrier = true;
 
@@ -531,7 +544,8 @@ final class SourceTask extends StreamTask {
         }
         member.setNeedsBoundedReader(true);
       }
-      delayBarrier(startTimer(Math.min(System.nanoTime() - startNanos, MAX_BARRIER_DELAY.toNanos())));
+      delayBarrier(
+          startTimer(Math.min(System.nanoTime() - startNanos, MAX_BARRIER_DELAY.toNanos())));
       return true;
     }
 

@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.connectors.kafka.EndOffsetMonitor;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.scheduler.TaskHandle;
@@ -13,7 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The source tasks of one job on this worker, and the handover of subscriptions between them.
  * Thread-safe.
@@ -63,10 +65,13 @@ final class SourceTasks implements AutoCloseable {
     Entry entry = new Entry(first.getSourceId());
     entries.put(task, entry);
     entry.handle = job.submitTask(WorkloadClass.STREAM, task.getCpuShare(), task);
-    entry.handle.getCompletion().exceptionally(failure -> {
-      task.reportFailure(failure);
-      return null;
-    });
+    entry
+        .handle
+        .getCompletion()
+        .exceptionally(failure -> {
+          task.reportFailure(failure);
+          return null;
+        });
   }
 
   /** Runs {@code change}, of which each task then sees all or nothing. */
@@ -146,6 +151,10 @@ final class SourceTasks implements AutoCloseable {
         new SecretCipher(job.getWorker().config().nodeSecret())
             .decryptOptions(
                 requireNonNull(
-                    subscription.getDeployment().getDeploy().sources().get(subscription.getSourceId()))));
+                    subscription
+                        .getDeployment()
+                        .getDeploy()
+                        .sources()
+                        .get(subscription.getSourceId()))));
   }
 }

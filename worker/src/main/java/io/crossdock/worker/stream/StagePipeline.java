@@ -153,7 +153,8 @@ final class StagePipeline implements AutoCloseable {
             .filter(table -> table.outputId().equals(getOutputId()))
             .toList();
     // A join with constant rows has no table, and loads only in the first interval.
-    if (!tables.isEmpty() || next.checkpointId() == deployment.getDeploy().interval().checkpointId()) {
+    if (!tables.isEmpty()
+        || next.checkpointId() == deployment.getDeploy().interval().checkpointId()) {
       joinTables.setNewTables(tables, next.checkpointId());
     }
   }
@@ -263,7 +264,8 @@ final class StagePipeline implements AutoCloseable {
     ChannelFormat format =
         KeyedOperators.createChannelFormat(spec, edge.target().stage(), edge.inputIndex());
     long maxTableBytes =
-        Math.clamp(deployment.getWorker().memoryPool().getCapacityBytes() / 64, 1L << 20, 32L << 20);
+        Math.clamp(
+            deployment.getWorker().memoryPool().getCapacityBytes() / 64, 1L << 20, 32L << 20);
     List<OutputChannel> channels =
         deployment.openChannels(edge.target(), edge.firstIndex() + instanceIndex, format.types());
     return new Receiver(format, new KeyedSender(format, channels, context, maxTableBytes));
@@ -272,9 +274,9 @@ final class StagePipeline implements AutoCloseable {
   private WriteTarget getIntervalTarget(WriteTarget table) {
     return table.withDirectory(
         deployment.resolveDirectory(
-                getOutputId(),
-                interval.checkpointId(),
-                spec.getSourceDirectory(table.directory(), interval.checkpointId())));
+            getOutputId(),
+            interval.checkpointId(),
+            spec.getSourceDirectory(table.directory(), interval.checkpointId())));
   }
 
   private List<Operator> createOperators() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.stream.StepQueue;
-import io.crossdock.protocol.stream.StreamCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A task that can wait for several events. It creates its resources in its first quantum. */
 abstract class StreamTask implements CooperativeTask {
-  
+
   private final AtomicReference<CompletableFuture<Void>> wakeup =
       new AtomicReference<>(new CompletableFuture<>());
   private volatile boolean isInQuantum;
-  
+
   private List<String> activeOutputIds = List.of();
   private boolean isOpen;
   private long cpuNanos;

@@ -75,7 +75,13 @@ public final class StreamWorker implements AutoCloseable {
         stopJob(job.jobId());
       }
       case StreamCommand.StartDeployments start -> {
-        if (deployed == null) { minimumEpochs.put(job.jobId(), job.epoch()); stopJob(job.jobId()); } jobs.computeIfAbsent(job.jobId(), _ -> new DeployedJob(context, start.deployments().getFirst(), master)).startDeployments(start.deployments(), budget);
+        if (deployed == null) {
+          minimumEpochs.put(job.jobId(), job.epoch());
+          stopJob(job.jobId());
+        }
+        jobs.computeIfAbsent(
+                job.jobId(), _ -> new DeployedJob(context, start.deployments().getFirst(), master))
+            .startDeployments(start.deployments(), budget);
         if (watchedConnections.add(master)) {
           master.getCloseFuture().thenRun(() -> removeMaster(master));
         }

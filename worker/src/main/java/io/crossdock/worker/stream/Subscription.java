@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.StepQueue;
@@ -14,7 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * One output's reading of one source on this worker. It has its own steps, so that it waits and
  * fails alone. It belongs to one {@link SourceTask} at a time, and moves only while it has no step.
@@ -24,9 +26,9 @@ final class Subscription implements AutoCloseable {
   private static final long SLOW_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The same for an attached deployment, whose offsets should stay those of the others. */
- private static final long ATTACHED_SLOW_DEBT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long ATTACHED_SLOW_DEBT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
- /** It is fast while the same excess is below this. */
+  /** It is fast while the same excess is below this. */
   private static final long FAST_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Each change of a reader costs a Kafka client, so a slow one stays apart for this long. */
@@ -190,7 +192,8 @@ final class Subscription implements AutoCloseable {
   /** Returns true if it has been delaying the other subscriptions of its reader. */
   boolean isSlow() {
     updateDebt(blocker != null);
-    return debtNanos >= getSlowDebtNanos(); }
+    return debtNanos >= getSlowDebtNanos();
+  }
 
   boolean isFast() {
     updateDebt(blocker != null);
@@ -211,16 +214,21 @@ final class Subscription implements AutoCloseable {
     long nowNanos = System.nanoTime();
     long changeNanos = (nowNanos - debtUpdateNanos) / 2;
     debtUpdateNanos = nowNanos;
-    debtNanos = Math.clamp(debtNanos + (wasBusy ? changeNanos : -changeNanos), 0, getSlowDebtNanos() + SLOW_DEBT_NANOS); if (debtNanos >= getSlowDebtNanos()) {
+    debtNanos =
+        Math.clamp(
+            debtNanos + (wasBusy ? changeNanos : -changeNanos),
+            0,
+            getSlowDebtNanos() + SLOW_DEBT_NANOS);
+    if (debtNanos >= getSlowDebtNanos()) {
       separationEndNanos = nowNanos + SEPARATION_NANOS;
     }
   }
 
   private long getSlowDebtNanos() {
- return deployment.isAttached() ? ATTACHED_SLOW_DEBT_NANOS : SLOW_DEBT_NANOS;
- }
+    return deployment.isAttached() ? ATTACHED_SLOW_DEBT_NANOS : SLOW_DEBT_NANOS;
+  }
 
- private void activateOutput() {
+  private void activateOutput() {
     setActiveOutputIds(List.of(output.spec().outputId()));
   }
 

@@ -34,7 +34,8 @@ final class ViewScanOperator implements KeyedOperator {
   private final TaskContext context;
   private SourceOperator rows;
 
-  ViewScanOperator(LocalDeployment deployment, JobGraph.Node node, ViewSink sink, TaskContext context) {
+  ViewScanOperator(
+      LocalDeployment deployment, JobGraph.Node node, ViewSink sink, TaskContext context) {
     this.sink = sink;
     this.deployment = deployment;
     this.node = node;
@@ -43,7 +44,8 @@ final class ViewScanOperator implements KeyedOperator {
     rows =
         openScans(
             Stream.concat(
-                node.output().viewScans().stream(), selectTableScans(deployment.getDeploy().interval())));
+                node.output().viewScans().stream(),
+                selectTableScans(deployment.getDeploy().interval())));
   }
 
   /** Requires that the previous step has finished. */

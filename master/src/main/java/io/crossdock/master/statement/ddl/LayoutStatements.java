@@ -7,7 +7,6 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataTransaction.Binding;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.plan.table.TableColumn;
@@ -53,7 +52,6 @@ public final class LayoutStatements {
         StreamCatalog.OUTPUTS,
         sink.getId(),
         sink.withSpec(sink.spec().withTable(updateTarget(sink, columns, version))));
-    
   }
 
   /** A sink writes the leading columns of its table: those that existed when it was created. */

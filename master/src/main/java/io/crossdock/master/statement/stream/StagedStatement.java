@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.master.statement.query.StatementContext;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataTransaction;
-import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.plan.SourceDefinition;
@@ -16,7 +15,6 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.StreamService;
-
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicInspector;
 import io.crossdock.vector.QueryException;
@@ -42,7 +40,7 @@ public final class StagedStatement {
 
   private final MasterContext master;
   private final TopicInspector topics;
-  
+
   private final CopiedTables copiedTables;
   private final String newObjectId;
   private final PublicationWait publicationWait;
@@ -50,7 +48,7 @@ public final class StagedStatement {
   private final Map<TableRequest, CreatedTable> createdTables = new HashMap<>();
   private final Map<SourceDefinition, SourceOffsets> startOffsets = new HashMap<>();
   private final Map<SourceOffsets, SourceOffsets> offsetsAfterSkip = new HashMap<>();
-  
+
   private @Nullable Map<String, String> startupOptions;
   private @Nullable String sinkClusterId;
   private @Nullable Boolean isUnusedTopic;
@@ -58,7 +56,7 @@ public final class StagedStatement {
   public StagedStatement(MasterContext master, StreamService streams, CopiedTables copiedTables) {
     this.master = master;
     topics = streams.getTopicInspector();
-    
+
     this.copiedTables = copiedTables;
     newObjectId = master.ownership().generateJobId();
     publicationWait = new PublicationWait(master.log());
@@ -83,7 +81,6 @@ public final class StagedStatement {
         transaction.refreshView();
       }
     }
-    
   }
 
   /**
@@ -97,7 +94,7 @@ public final class StagedStatement {
   public String stageStatement(ParsedStatement statement, StatementContext context) {
     String commandTag = new StreamStatements(master, this, context).stageStatement(statement);
     StreamCatalog.trackInputNames(context.getTransaction());
-    
+
     return commandTag;
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.metastore.stream.OutputCounters;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -20,6 +19,7 @@ import io.crossdock.metastore.stream.DroppedSinkColumns;
 import io.crossdock.metastore.stream.ErasureRequest;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
+import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -52,7 +52,8 @@ import java.util.function.Predicate;
 
 /**
  * Stages one statement about a source, materialized view or sink. The coordinator restarts each
- * output whose entry it writes. A change of a source, and a merge or split of jobs, restart the job.
+ * output whose entry it writes. A change of a source, and a merge or split of jobs, restart the
+ * job.
  */
 final class StreamStatements {
 
@@ -271,7 +272,7 @@ final class StreamStatements {
   }
 
   private void removeJob(String jobId) {
- StreamCatalog.discardUncommittedPacks(transaction, jobId);
+    StreamCatalog.discardUncommittedPacks(transaction, jobId);
     transaction.remove(StreamCatalog.PROGRESS, jobId);
     transaction.remove(JobLease.KEYSPACE, jobId);
   }
@@ -354,7 +355,7 @@ final class StreamStatements {
     }
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     transaction.remove(OutputCounters.KEYSPACE, output.getId());
- StreamJobs.regroupOutputs(transaction);
+    StreamJobs.regroupOutputs(transaction);
     if (output.spec().plan().readsOnlyTables()) {
       removeJob(output.getId());
     }
@@ -536,7 +537,6 @@ final class StreamStatements {
     FailedJoins.cancelResume(transaction, output.tableId());
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
     transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
-    
   }
 
   /**
