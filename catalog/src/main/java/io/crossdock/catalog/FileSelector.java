@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import io.crossdock.parquet.format.ColumnBounds;
@@ -138,41 +140,92 @@ final class FileSelector {
    * Passes the index of each selected file, in entries that have the bounds of {@code extraFields}.
    */
   private void visitFiles(List<NestedField> extraFields, ObjIntConsumer<ManifestEntries> visitor) {
-    Set<NestedField> loadedFields = new HashSet<>(extraFields);
-    Expressions.findColumns(filter).stream()
-        .map(fields::get)
-        .filter(Objects::nonNull)
-        .forEach(loadedFields::add);
-    List<Manifest> candidates =
-        table.getDataManifests().stream()
-            .filter(manifest ->
-                evaluateFilter(manifest::getPartitionBounds) != StatisticsFilter.Match.NONE
-                    && evaluateFilter(manifest::getKnownBounds) != StatisticsFilter.Match.NONE)
-            .toList();
+    List<Manifest> candidates = listCandidates();
     Iterator<Manifest> manifests = candidates.iterator();
-    Manifest.streamEntries(candidates, loadedFields)
-        .forEachOrdered(entries -> {
-          boolean matchesAll =
-              evaluateFilter(manifests.next()::getKnownBounds) == StatisticsFilter.Match.ALL;
-          for (int i = 0; i < entries.dataFiles().size(); i++) {
-            if (matchesAll || matchesFile(entries, i)) {
-              visitor.accept(entries, i);
-            }
-          }
-        });
+    Manifest.streamEntries(candidates, listLoadedFields(extraFields))
+        .forEachOrdered(entries ->
+            matchFiles(manifests.next(), entries).stream()
+                .forEach(index -> visitor.accept(entries, index)));
   }
 
-  private boolean matchesFile(ManifestEntries entries, int fileIndex) {
-    return evaluateFilter(field -> entries.getBounds(field, fileIndex))
-            != StatisticsFilter.Match.NONE
-        && matchesBuckets(entries.dataFiles().get(fileIndex));
+  /** Returns {@code extraFields}, and those whose bounds {@link #matchFiles} needs. */
+  Set<NestedField> listLoadedFields(List<NestedField> extraFields) {
+    Set<NestedField> loadedFields = new HashSet<>(extraFields);
+    loadedFields.addAll(listFields(filter));
+    return loadedFields;
   }
 
-  private StatisticsFilter.Match evaluateFilter(Function<NestedField, ColumnBounds> fieldBounds) {
-    return filter == null
+  private List<NestedField> listFields(@Nullable Expression predicate) {
+    return Expressions.findColumns(predicate).stream().map(fields::get).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the manifests that cannot be excluded unread. */
+  List<Manifest> listCandidates() {
+    return table.getDataManifests().stream()
+        .filter(manifest ->
+            evaluatePredicate(filter, manifest::getPartitionBounds) != StatisticsFilter.Match.NONE
+                && evaluatePredicate(filter, manifest::getKnownBounds) != StatisticsFilter.Match.NONE)
+        .toList();
+  }
+
+  /** Returns whether every row of the manifest's files is known to pass the filter. */
+  boolean matchesAllRows(Manifest manifest) {
+    return evaluatePredicate(filter, manifest::getKnownBounds) == StatisticsFilter.Match.ALL;
+  }
+
+  /** Returns the indexes of the selected files. */
+  BitSet matchFiles(Manifest manifest, ManifestEntries entries) {
+    BitSet selected = new BitSet();
+    selected.set(0, entries.dataFiles().size());
+    if (matchesAllRows(manifest)) {
+      return selected;
+    }
+    for (Expression conjunct : Expressions.splitConjuncts(filter)) {
+      if (canExcludeFile(conjunct, manifest, entries)) {
+        retainFiles(
+            selected,
+            index ->
+                evaluatePredicate(conjunct, field -> entries.getBounds(field, index))
+                    != StatisticsFilter.Match.NONE);
+      }
+    }
+    List<BucketFilter> bucketFilters =
+        bucketFiltersBySpec.computeIfAbsent(manifest.getSpec().specId(), this::createBucketFilters);
+    for (BucketFilter bucketFilter : bucketFilters) {
+      retainFiles(
+          selected,
+          index ->
+              bucketFilter.buckets().contains(
+                  entries.dataFiles().get(index).partition().get(bucketFilter.partitionIndex(), Object.class)));
+    }
+    return selected;
+  }
+
+  private static void retainFiles(BitSet selected, IntPredicate isRetained) {
+    for (int index = selected.nextSetBit(0); index >= 0; index = selected.nextSetBit(index + 1)) {
+      selected.set(index, isRetained.test(index));
+    }
+  }
+
+  /**
+   * A conjunct that can match within the bounds that all files share excludes none. That is usual
+   * for a column by which the table is not ordered, and saves an evaluation per file.
+   */
+  private boolean canExcludeFile(Expression conjunct, Manifest manifest, ManifestEntries entries) {
+    if (evaluatePredicate(conjunct, manifest::getKnownBounds) == StatisticsFilter.Match.ALL) {
+      return false;
+    }
+    return listFields(conjunct).stream().anyMatch(field -> entries.findCommonBounds(field).isEmpty())
+        || evaluatePredicate(conjunct, field -> entries.findCommonBounds(field).orElseThrow())
+            == StatisticsFilter.Match.NONE;
+  }
+
+  private StatisticsFilter.Match evaluatePredicate(
+      @Nullable Expression predicate, Function<NestedField, ColumnBounds> fieldBounds) {
+    return predicate == null
         ? StatisticsFilter.Match.ALL
         : StatisticsFilter.evaluatePredicate(
-            filter,
+            predicate,
             column -> {
               NestedField field = fields.get(column);
               return field == null
@@ -181,17 +234,7 @@ final class FileSelector {
             });
   }
 
-  private boolean matchesBuckets(DataFile file) {
-    for (BucketFilter bucketFilter :
-        bucketFiltersBySpec.computeIfAbsent(file.specId(), this::createBucketFilters)) {
-      if (!bucketFilter
-          .buckets()
-          .contains(file.partition().get(bucketFilter.partitionIndex(), Object.class))) {
-        return false;
-      }
-    }
-    return true;
-  }
+  
 
   private List<BucketFilter> createBucketFilters(int specId) {
     List<PartitionField> partitionFields = table.getMetadata().spec(specId).fields();

@@ -304,6 +304,11 @@ public final class IcebergTable {
     return dataManifests.get();
   }
 
+  /** Returns a list that is equal for versions with the same deletion vectors. */
+  List<String> listDeleteManifestPaths() {
+    return selectManifests(false).stream().map(manifest -> manifest.getFile().path()).toList();
+  }
+
   private List<Manifest> selectManifests(boolean isData) {
     return manifests.get().stream()
         .filter(manifest -> manifest.hasLiveFiles() && manifest.isDataManifest() == isData)

@@ -116,6 +116,10 @@ final class Manifest {
     return file;
   }
 
+  ManifestCache getCache() {
+    return cache;
+  }
+
   PartitionSpec getSpec() {
     return requireNonNull(specs.get(file.partitionSpecId()));
   }
@@ -205,7 +209,7 @@ final class Manifest {
           deleteFile -> deleteFiles.add(deleteFile.copyWithoutStats()));
     }
     return new ManifestEntries(
-        getSpec().partitionType(), file.firstRowId(), dataFiles, deleteFiles, fileBounds);
+        getSpec().partitionType(), file.firstRowId(), dataFiles, deleteFiles, fileBounds, new ConcurrentHashMap<>());
   }
 
   /** Returns the summary of each of {@code fields}, without keeping anything per file. */

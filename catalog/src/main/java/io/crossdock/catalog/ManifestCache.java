@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The decoded parts of manifests, within a budget of heap bytes. Thread-safe.
  *
  * <p>Column summaries have their own share, so that a scan of a whole table cannot evict what lets
- * other queries skip its manifests.
+ * other queries skip its manifests. Splits take up to half of the budget in addition: each running
+ * scan would otherwise have its own.
  */
 final class ManifestCache {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
@@ -28,6 +29,7 @@ final class ManifestCache {
 
   private final Cache<String, ManifestEntries> entries;
   private final Cache<SummaryKey, ColumnSummary> summaries;
+  private final Cache<ManifestSplits.Key, ManifestSplits> splits;
   private final Striped<Lock> loadLocks = Striped.lock(LOCK_COUNT);
 
   ManifestCache(long capacityBytes) {
@@ -35,6 +37,14 @@ final class ManifestCache {
         Caffeine.newBuilder()
             .maximumWeight(capacityBytes / 4 * 3)
             .<String, ManifestEntries>weigher(
+                (_, value) -> Ints.saturatedCast(ENTRY_BYTES + value.estimateHeapBytes()))
+            .expireAfterAccess(IDLE_TIMEOUT)
+            .executor(Runnable::run)
+            .build();
+    splits =
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes / 2)
+            .<ManifestSplits.Key, ManifestSplits>weigher(
                 (_, value) -> Ints.saturatedCast(ENTRY_BYTES + value.estimateHeapBytes()))
             .expireAfterAccess(IDLE_TIMEOUT)
             .executor(Runnable::run)
@@ -68,5 +78,13 @@ final class ManifestCache {
 
   void putSummary(String path, NestedField field, ColumnSummary summary) {
     summaries.put(new SummaryKey(path, field.fieldId(), field.type()), summary);
+  }
+
+  @Nullable ManifestSplits findSplits(ManifestSplits.Key key) {
+    return splits.getIfPresent(key);
+  }
+
+  void putSplits(ManifestSplits.Key key, ManifestSplits value) {
+    splits.put(key, value);
   }
 }

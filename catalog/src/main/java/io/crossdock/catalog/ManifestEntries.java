@@ -1,5 +1,9 @@
 package io.crossdock.catalog;
 
+import java.util.Comparator;
+import io.crossdock.vector.DataType;
+import java.util.Optional;
+import io.crossdock.vector.ValueOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.parquet.format.ColumnBounds;
@@ -20,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * @param partitionType as which the files' partition values were decoded
  * @param firstRowId from which the files inherited their row ids; a manifest list assigns it
  * @param fileBounds each list has one element per data file
+ * @param commonBounds the results of {@link #findCommonBounds}
  */
 record ManifestEntries(
     StructType partitionType,
     @Nullable Long firstRowId,
     List<DataFile> dataFiles,
     List<DeleteFile> deleteFiles,
-    Map<NestedField, List<ColumnBounds>> fileBounds) {
+    Map<NestedField, List<ColumnBounds>> fileBounds,
+    Map<NestedField, Optional<ColumnBounds>> commonBounds) {
   /** A file object with its partition and boxed numbers. */
   private static final int FILE_BYTES = 400;
 
@@ -35,6 +41,26 @@ record ManifestEntries(
 
   ColumnBounds getBounds(NestedField field, int fileIndex) {
     return requireNonNull(fileBounds.get(field)).get(fileIndex);
+  }
+
+  /** Returns the intersection of the bounds of all files, unless it is empty. */
+  Optional<ColumnBounds> findCommonBounds(NestedField field) {
+    return commonBounds.computeIfAbsent(field, this::intersectBounds);
+  }
+
+  private Optional<ColumnBounds> intersectBounds(NestedField field) {
+    List<ColumnBounds> bounds = requireNonNull(fileBounds.get(field));
+    DataType type = IcebergTypes.toSqlType(field.type());
+    Comparator<ScalarValue> order = (first, second) -> ValueOrder.compareValues(type, first, second);
+    ScalarValue unknown = ScalarValue.ofNull();
+    ScalarValue min =
+        bounds.stream().map(ColumnBounds::min).filter(value -> !value.isNull()).max(order).orElse(unknown);
+    ScalarValue max =
+        bounds.stream().map(ColumnBounds::max).filter(value -> !value.isNull()).min(order).orElse(unknown);
+    return bounds.stream().allMatch(ColumnBounds::mayHaveValues)
+            && (min.isNull() || max.isNull() || order.compare(min, max) <= 0)
+        ? Optional.of(new ColumnBounds(min, max, bounds.stream().allMatch(ColumnBounds::mayHaveNulls), true))
+        : Optional.empty();
   }
 
   Stream<ContentFile<?>> streamFiles() {

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import io.crossdock.plan.scan.ScanInput;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -57,33 +58,30 @@ public final class RowGroupSelector {
     this.blobStore = blobStore;
   }
 
-  /** Returns a subset of {@code splits} that has all rows of {@code scan}. Does not block. */
-  public List<Split> selectSplits(PlanNode.TableScan scan, List<Split> splits) {
+  /** Returns a subset of {@code input} that has all rows of {@code scan}. Does not block. */
+  public ScanInput selectSplits(PlanNode.TableScan scan, ScanInput input) {
     Expression filter = scan.filter();
-    if (!FeatureFlag.ROW_GROUP_SELECTION.isEnabled()
-        || filter == null
-        || splits.size() < 2
-        || !(scan.source() instanceof ScanSource.IcebergTable)) {
-      return splits;
+    if (filter == null
+        || input.countSplits() < 2
+        || !(scan.source() instanceof ScanSource.IcebergTable)
+        || input.streamSplits()
+            .map(split -> ((Split.File) split).file().path())
+            .distinct()
+            .skip(MAX_FILE_COUNT)
+            .findAny()
+            .isPresent()) {
+      return input;
     }
     Map<String, Map<Column, Entry>> entriesByPath = new HashMap<>();
-    if (splits.stream()
-        .map(split -> ((Split.File) split).file().path())
-        .distinct()
-        .skip(MAX_FILE_COUNT)
-        .findAny()
-        .isPresent()) {
-      return splits;
-    }
     List<Split> selected = new ArrayList<>();
-    for (Split split : splits) {
+    for (Split split : input.listSplits()) {
       FileSplit file = ((Split.File) split).file();
       if (canMatch(
           filter, file, entriesByPath.computeIfAbsent(file.path(), _ -> findEntries(scan, file)))) {
         selected.add(split);
       }
     }
-    return selected;
+    return ScanInput.ofSplits(selected);
   }
 
   private static boolean canMatch(Expression filter, FileSplit split, Map<Column, Entry> columns) {

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import io.crossdock.plan.scan.ScanInput;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
@@ -438,18 +439,27 @@ public final class TableStore implements ScanPlanner {
 
   @Override
   public List<Split> planSplits(PlanNode.TableScan scan) {
+    return planInput(scan).listSplits();
+  }
+
+  @Override
+  public ScanInput planInput(PlanNode.TableScan scan) {
     return switch (scan.source()) {
       case ScanSource.IcebergTable source -> {
         IcebergTable table = loadTable(source.metadataLocation());
         if (scan.filter() != null) {
           adoptedFileVersions.verifyPartitions(table);
         }
-        yield SplitPlanner.sampleSplits(
-            new SplitPlanner(table, scan)
-                .planSplits(files -> adoptedFileVersions.findVersions(table, files)),
-            source.sampleInterval());
+        SplitPlanner planner = new SplitPlanner(table, scan);
+        ScanInput input = planner.selectSharedSplits();
+        if (input == null) {
+          input = ScanInput.ofSplits(planner.planSplits(files -> adoptedFileVersions.findVersions(table, files)));
+        }
+        yield source.sampleInterval() == 0
+            ? input
+            : ScanInput.ofSplits(SplitPlanner.sampleSplits(input.listSplits(), source.sampleInterval()));
       }
-      case ScanSource.ParquetFiles files -> openParquetFiles(files.pattern()).planSplits(scan);
+      case ScanSource.ParquetFiles files -> ScanInput.ofSplits(openParquetFiles(files.pattern()).planSplits(scan));
       default ->
           throw new IllegalArgumentException(
               "source %s is not stored in files".formatted(scan.source()));

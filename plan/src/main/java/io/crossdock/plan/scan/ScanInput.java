@@ -1,5 +1,8 @@
 package io.crossdock.plan.scan;
 
+import java.util.ArrayList;
+import com.google.common.math.LongMath;
+import java.util.stream.Stream;
 import io.crossdock.plan.Split;
 import java.util.List;
 
@@ -26,14 +29,19 @@ public sealed interface ScanInput {
     }
 
     @Override
-    public long[] estimateRowCounts(int shardCount) {
-      long[] rowCounts = new long[shardCount];
-      for (Split split : splits) {
-        int shard = shardCount == 1 ? 0 : ShardSet.findShard(split.getPlacementHash(), shardCount);
-        // A series can have almost 2^63 rows.
-        rowCounts[shard] += Math.min(split.estimateRowCount(), Long.MAX_VALUE - rowCounts[shard]);
-      }
-      return rowCounts;
+    public long estimateRowCount() {
+      // A series can have almost 2^63 rows.
+      return splits.stream().mapToLong(Split::estimateRowCount).reduce(0, LongMath::saturatedAdd);
+    }
+
+    @Override
+    public Stream<Split> streamSplits() {
+      return splits.stream();
+    }
+
+    @Override
+    public List<SplitSelection> listSelections() {
+      return List.of(new SplitSelection(new SplitBlock(splits), null));
     }
 
     @Override
@@ -44,23 +52,66 @@ public sealed interface ScanInput {
     }
   }
 
+  /**
+   * An input of a table's shared blocks, which takes at most a bit per split. It cannot be stored.
+   */
+  record SharedSplits(List<SplitSelection> selections) implements ScanInput {
+    @Override
+    public int countSplits() {
+      return selections.stream().mapToInt(SplitSelection::countSplits).sum();
+    }
+
+    @Override
+    public long estimateRowCount() {
+      return selections.stream().mapToLong(SplitSelection::estimateRowCount).sum();
+    }
+
+    @Override
+    public Stream<Split> streamSplits() {
+      return selections.stream().flatMap(SplitSelection::streamSplits);
+    }
+
+    @Override
+    public List<SplitSelection> listSelections() {
+      return selections;
+    }
+
+    @Override
+    public List<Split> listSplits(ShardSet shards) {
+      if (shards.equals(ShardSet.ALL)) {
+        return new SelectedSplitList(selections);
+      }
+      List<Split> splits = new ArrayList<>();
+      for (SplitSelection selection : selections) {
+        SplitBlock block = selection.block();
+        for (int i = selection.findNextIndex(0); i >= 0; i = selection.findNextIndex(i + 1)) {
+          if (shards.containsHash(block.getPlacementHash(i))) {
+            splits.add(block.getSplits().get(i));
+          }
+        }
+      }
+      return splits;
+    }
+  }
+
   static ScanInput ofSplits(List<Split> splits) {
     return new SplitList(splits);
   }
 
   int countSplits();
 
-  /** Returns an estimate for each shard. Requires that {@code shardCount} is a power of two. */
-  long[] estimateRowCounts(int shardCount);
+  long estimateRowCount();
 
-  default long estimateRowCount() {
-    return estimateRowCounts(1)[0];
-  }
+  /** Returns the splits in the order of the source. */
+  Stream<Split> streamSplits();
+
+  /** Returns the splits as blocks, in the order of the source. A list creates a new block. */
+  List<SplitSelection> listSelections();
 
   /** Returns the splits of {@code shards}, in the order of the source. */
   List<Split> listSplits(ShardSet shards);
 
-  /** Returns all splits. Its time and memory grow with the source's files. */
+  /** Returns all splits. The list is a view, and has no object per split. */
   default List<Split> listSplits() {
     return listSplits(ShardSet.ALL);
   }

@@ -1,5 +1,9 @@
 package io.crossdock.scheduler.admission;
 
+import java.util.Objects;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.scan.SplitSelection;
+import java.util.stream.Stream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.plan.PlanNode;
@@ -27,12 +31,21 @@ public final class DemandEstimator {
   private static final int MEMORY_BYTES_PER_VALUE = 8;
   private static final int STORED_BYTES_PER_VALUE = 2;
   private static final int ENCODING_DIVISOR = 2;
+  private static final int FILES_PER_BLOCK = 16;
 
   /** By the hash of a file's path, the bit {@code fieldId % 64} of each column that was read. */
   private final Cache<Integer, Long> columnMasks =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumSize(MAX_FILE_COUNT)
+          .expireAfterWrite(CACHE_RESIDENCE)
+          .build();
+
+  /** By block id, the columns that were read of all its files. Saves a lookup per file. */
+  private final Cache<Long, Long> blockMasks =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_FILE_COUNT / FILES_PER_BLOCK)
           .expireAfterWrite(CACHE_RESIDENCE)
           .build();
 
@@ -44,12 +57,13 @@ public final class DemandEstimator {
       boolean retainsRows = stage.partitionCount() > 1 || stage.ranges() != null;
       for (PlanNode.TableScan scan : listFullScans(stage)) {
         long scanMask = getColumnMask(scan);
-        for (Map.Entry<String, Long> file : countRowsByPath(plan, scan).entrySet()) {
-          long rowCount = file.getValue();
-          memoryBytes +=
-              retainsRows ? rowCount * scan.outputs().size() * MEMORY_BYTES_PER_VALUE : 0;
+        ScanInput input = plan.getInput(scan.scanId());
+        if (retainsRows && input.streamSplits().limit(1).anyMatch(Split.File.class::isInstance)) {
+          memoryBytes += input.estimateRowCount() * scan.outputs().size() * MEMORY_BYTES_PER_VALUE;
+        }
+        for (Map.Entry<String, Long> file : countUnreadRowsByPath(input, scanMask).entrySet()) {
           uncachedBytes +=
-              rowCount * countUncachedColumns(file.getKey(), scanMask) * STORED_BYTES_PER_VALUE;
+              file.getValue() * countUncachedColumns(file.getKey(), scanMask) * STORED_BYTES_PER_VALUE;
         }
       }
     }
@@ -68,17 +82,22 @@ public final class DemandEstimator {
     for (Stage stage : plan.plan().stages()) {
       for (PlanNode.TableScan scan : listFullScans(stage)) {
         long scanMask = getColumnMask(scan);
-        for (String path : countRowsByPath(plan, scan).keySet()) {
+        ScanInput input = plan.getInput(scan.scanId());
+        for (String path : countUnreadRowsByPath(input, scanMask).keySet()) {
           columnMasks.asMap().merge(path.hashCode(), scanMask, (first, second) -> first | second);
+        }
+        if (input instanceof ScanInput.SharedSplits(List<SplitSelection> selections)) {
+          selections.stream()
+              .filter(selection -> selection.indexes() == null)
+              .forEach(selection ->
+                  blockMasks.asMap().merge(selection.block().getId(), scanMask, (first, second) -> first | second));
         }
       }
     }
   }
 
   private int countUncachedColumns(String path, long scanMask) {
-    if (!BlobStores.isRemote(path)) {
-      return 0;
-    }
+    
     Long cachedMask = columnMasks.getIfPresent(path.hashCode());
     return Long.bitCount(cachedMask == null ? scanMask : scanMask & ~cachedMask);
   }
@@ -96,13 +115,23 @@ public final class DemandEstimator {
     return mask;
   }
 
-  private static Map<String, Long> countRowsByPath(JobPlan plan, PlanNode.TableScan scan) {
+  /** Omits local files, and blocks whose columns of {@code scanMask} are known to have been read. */
+  private Map<String, Long> countUnreadRowsByPath(ScanInput input, long scanMask) {
+    Stream<Split> splits =
+        input instanceof ScanInput.SharedSplits(List<SplitSelection> selections)
+            ? selections.stream()
+                .filter(selection -> selection.streamSplits().limit(1).anyMatch(DemandEstimator::isRemoteFile))
+                .filter(selection ->
+                    (scanMask & ~Objects.requireNonNullElse(blockMasks.getIfPresent(selection.block().getId()), 0L)) != 0)
+                .flatMap(SplitSelection::streamSplits)
+            : input.streamSplits().filter(DemandEstimator::isRemoteFile);
     Map<String, Long> rowCounts = new HashMap<>();
-    for (Split split : plan.getSplits(scan.scanId())) {
-      if (split instanceof Split.File(FileSplit file)) {
-        rowCounts.merge(file.path(), file.rowCount(), Long::sum);
-      }
-    }
+    splits.forEach(split ->
+        rowCounts.merge(((Split.File) split).file().path(), split.estimateRowCount(), Long::sum));
     return rowCounts;
+  }
+
+  private static boolean isRemoteFile(Split split) {
+    return split instanceof Split.File(FileSplit file) && BlobStores.isRemote(file.path());
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.derived;
 
+import io.crossdock.plan.scan.ScanInput;
 import com.google.common.base.Suppliers;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Column;
@@ -48,7 +49,25 @@ public final class CopyRequests implements CopyAdvisor {
   @Override
   public @Nullable Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys) {
     int bucketCount = BucketPlacement.chooseBucketCount(parts.get(), workers.get());
-    List<Split> splits = catalog.tables.planSplits(scan);
+    List<TableColumn> sourceKeys = getSourceColumns(scan, keys);
+    List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
+    List<HeldPart> candidates =
+        parts.get().stream()
+            .filter(held ->
+                held.part().bucketCount() == bucketCount
+                    && held.part().keys().equals(sourceKeys)
+                    && held.part().columns().containsAll(columns))
+            .toList();
+    ScanInput input = catalog.tables.planInput(scan);
+    if (candidates.isEmpty()) {
+      long tableRowCount = Math.max(1, catalog.tables.getStatistics(scan.source()).rowCount());
+      return new Coverage(
+          new BucketedCopy(bucketCount, List.of(), null),
+          Math.min(1, (double) input.estimateRowCount() / tableRowCount),
+          0,
+          0);
+    }
+    List<Split> splits = input.listSplits();
     SnapshotFiles snapshot;
     try {
       snapshot = catalog.getSnapshotFiles(scan.source(), splits);
@@ -62,16 +81,9 @@ public final class CopyRequests implements CopyAdvisor {
       return null;
     }
     Set<FileId> scannedFiles = snapshot.listFiles(splits);
-    List<TableColumn> sourceKeys = getSourceColumns(scan, keys);
-    List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
     List<HeldPart> selected =
         snapshot.selectParts(
-            parts.get().stream()
-                .filter(held ->
-                    held.part().bucketCount() == bucketCount
-                        && held.part().keys().equals(sourceKeys)
-                        && held.part().columns().containsAll(columns)
-                        && !Collections.disjoint(scannedFiles, held.part().files())),
+            candidates.stream().filter(held -> !Collections.disjoint(scannedFiles, held.part().files())),
             workers.get());
     List<HeldPart> usable = SnapshotFiles.isSkewed(selected, workers.get()) ? List.of() : selected;
     double coveredRowCount = 0;

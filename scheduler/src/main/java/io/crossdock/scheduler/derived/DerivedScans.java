@@ -85,17 +85,15 @@ public final class DerivedScans {
     for (Stage stage : job.plan().stages()) {
 
       for (PlanNode.TableScan scan : stage.getScans()) {
-        List<Split> splits = job.getSplits(scan.scanId());
+        ScanInput input = job.getInput(scan.scanId());
         if (stage.ranges() == null
             && scan.readsOnlyStoredColumns()
-            && splits.stream().mapToLong(Split::estimateRowCount).sum()
-                >= MIN_FILTERED_ROW_COUNT / job.sizeFactor()) {
+            && input.estimateRowCount() >= MIN_FILTERED_ROW_COUNT / job.sizeFactor()) {
           // A result without ORDER BY and a written table keep the order of their source.
-          splits =
-              applyFilter(
-                  stage, scan, splits, scanPlanner, stage.id() != job.plan().getRootStage().id());
+          inputsByScanId.put(
+              scan.scanId(),
+              applyFilter(stage, scan, input, scanPlanner, stage.id() != job.plan().getRootStage().id()));
         }
-        inputsByScanId.put(scan.scanId(), ScanInput.ofSplits(splits));
       }
     }
     return new JobPlan(
@@ -114,10 +112,7 @@ public final class DerivedScans {
                 && limit.findNodes(PlanNode.Aggregate.class).isEmpty());
   }
 
-  private List<Split> applyFilter(
-      Stage stage,
-      PlanNode.TableScan scan,
-      List<Split> splits,
+  private ScanInput applyFilter(Stage stage, PlanNode.TableScan scan, ScanInput input,
       ScanPlanner scanPlanner,
       boolean allowsReordering) {
     List<StatisticsFilter.EqualityConstraint> filters =
@@ -129,9 +124,8 @@ public final class DerivedScans {
                     && filter.column().hasExactEquality()
                     && !filter.column().type().isNested())
             .toList();
-    List<FileSplit> files = filters.isEmpty() ? List.of() : EntryRequests.listFiles(splits);
-    if (files.size() < MIN_FILTERED_FILE_COUNT) {
-      return splits;
+    if (filters.isEmpty()) {
+      return input;
     }
     TableStatistics statistics = scanPlanner.getStatistics(scan.source());
     ToDoubleFunction<StatisticsFilter.EqualityConstraint> estimator =
@@ -144,31 +138,33 @@ public final class DerivedScans {
     StatisticsFilter.EqualityConstraint filter =
         Collections.min(filters, Comparator.comparingDouble(estimator));
     double selectivity = estimator.applyAsDouble(filter);
-    if (selectivity * statistics.rowCount()
-        <= MAX_INDEXED_ROWS_PER_VALUE * filter.values().size()) {
+    boolean isLookup = selectivity * statistics.rowCount() <= MAX_INDEXED_ROWS_PER_VALUE * filter.values().size();
+    if (isLookup
+        ? !usesIndexes
+        : selectivity > MAX_COPY_SELECTIVITY || !allowsReordering || !usesCopies || scan.isReplicated()) {
+      return input;
+    }
+    List<Split> splits = input.listSplits();
+    List<FileSplit> files = EntryRequests.listFiles(splits);
+    if (files.size() < MIN_FILTERED_FILE_COUNT) {
+      return input;
+    }
+    if (isLookup) {
       TableColumn key = EntryRequests.getSourceColumn(scan, filter.column());
-      if (!usesIndexes) {
-        return splits;
-      }
       Function<FileSplit, EntrySpec> specFactory = file -> EntrySpec.ofIndex(file, key);
       List<HeldEntry> indexes = findEntries(files, specFactory);
       if (indexes.size() < files.size()) {
         requests.recordScan(files, specFactory, INDEX_GAIN_RATIO);
       }
-      return IndexSearch.selectSplits(splits, indexes, filter);
-    }
-    if (selectivity > MAX_COPY_SELECTIVITY
-        || !allowsReordering
-        || !usesCopies
-        || scan.isReplicated()) {
-      return splits;
+      return indexes.isEmpty() ? input : ScanInput.ofSplits(IndexSearch.selectSplits(splits, indexes, filter));
     }
     Function<FileSplit, EntrySpec> specFactory =
         EntryRequests.describeCopies(scan, filter.column());
     if (!canEndEarly(stage, scan)) {
       requests.recordScan(files, specFactory, FILTER_COPY_GAIN_RATIO);
     }
-    return substituteCopies(splits, specFactory);
+    List<Split> substituted = substituteCopies(splits, specFactory);
+    return substituted.equals(splits) ? input : ScanInput.ofSplits(substituted);
   }
 
   /** Replaces the splits of each file that has a copy by one. */

@@ -73,12 +73,15 @@ public record JobPlan(
   public static JobPlan resolveSplits(
       DistributedPlan plan, ScanPlanner scanPlanner, int sizeFactor) {
     long encodedPlanBytes = checkEncodedSize(plan);
+    boolean isWrite = !plan.getRootStage().root().findNodes(PlanNode.TableWrite.class).isEmpty();
     Map<Integer, ScanInput> inputs = new HashMap<>();
     Map<Integer, List<KeyBounds>> keyBounds = new HashMap<>();
     for (Stage stage : plan.stages()) {
       RangePartitioning ranges = stage.ranges();
       for (PlanNode.TableScan scan : stage.getScans()) {
-        inputs.put(scan.scanId(), scanPlanner.planInput(scan));
+        ScanInput input = scanPlanner.planInput(scan);
+        // The plan of a write is stored.
+        inputs.put(scan.scanId(), isWrite ? ScanInput.ofSplits(input.listSplits()) : input);
         if (ranges != null && !scan.isReplicated()) {
           Column key = ranges.getKey(scan);
           keyBounds.put(
@@ -136,12 +139,12 @@ public record JobPlan(
   }
 
   /** Applies {@code selector} if the plan has one scan, and no layout that needs whole files. */
-  public JobPlan narrowOnlyScan(BiFunction<PlanNode.TableScan, List<Split>, List<Split>> selector) {
+  public JobPlan narrowOnlyScan(BiFunction<PlanNode.TableScan, ScanInput, ScanInput> selector) {
     return inputsByScanId.size() != 1
             || plan.stages().stream()
                 .anyMatch(stage -> stage.ranges() != null || stage.copy() != null)
         ? this
-        : mapSplits(selector);
+        : mapInputs(selector);
   }
 
   public List<PlanNode.TableScan> listScans() {

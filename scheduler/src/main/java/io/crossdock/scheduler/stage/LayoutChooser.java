@@ -56,8 +56,7 @@ final class LayoutChooser {
     }
     long rowCount =
         run.dividedScanIds.stream()
-            .flatMap(scanId -> job.plan().getSplits(scanId).stream())
-            .mapToLong(Split::estimateRowCount)
+            .mapToLong(scanId -> job.plan().getInput(scanId).estimateRowCount())
             .sum();
     long coreCount = answering.stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
     return rowCount <= Hedging.MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount ? answering : candidates;

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.plan.scan.ScanInput;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crossdock.plan.PlanNode;
@@ -45,10 +46,11 @@ public final class RecentQueries {
   private long totalBytes;
 
   public void addQuery(JobPlan plan, long cpuMillis) {
-    List<Split> splits = plan.inputsByScanId().values().stream().flatMap(input -> input.listSplits().stream()).toList();
-    if (!splits.isEmpty()
-        && splits.size() <= MAX_SPLIT_COUNT
-        && splits.stream().allMatch(Split.File.class::isInstance)
+    int splitCount = plan.inputsByScanId().values().stream().mapToInt(ScanInput::countSplits).sum();
+    if (splitCount > 0
+        && splitCount <= MAX_SPLIT_COUNT
+        && plan.inputsByScanId().values().stream()
+            .allMatch(input -> input.streamSplits().limit(1).allMatch(Split.File.class::isInstance))
         && plan.plan().getRootStage().root().findNodes(PlanNode.TableWrite.class).isEmpty()) {
       long maxBytes = MAX_TOTAL_BYTES / 8;
       long byteCount =
@@ -56,7 +58,7 @@ public final class RecentQueries {
               ? plan.encodedPlanBytes()
               : RecordCodec.countEncodedBytes(plan.plan(), maxBytes);
       if (byteCount <= maxBytes) {
-        addQuery(new Query(plan, splits.size(), byteCount, cpuMillis));
+        addQuery(new Query(plan, splitCount, byteCount, cpuMillis));
       }
     }
   }

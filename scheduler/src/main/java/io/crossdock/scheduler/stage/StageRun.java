@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.metastore.job.StageLayout.ProducerSlice;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -96,6 +97,9 @@ final class StageRun {
 
   private final OutputSizes outputSizes;
 
+  /** The lists to which the layout's split references refer. */
+  private final Map<Integer, List<Split>> splitsByScanId = new HashMap<>();
+
   private PendingTasks pending = new PendingTasks(0);
   private @Nullable RelayPlan relayPlan;
   private int committedCount;
@@ -123,7 +127,7 @@ final class StageRun {
     needsCacheAffinity =
         !isRoot()
             && dividedScanIds.stream()
-                .flatMap(scanId -> job.plan().getSplits(scanId).stream().limit(1))
+                .flatMap(scanId -> job.plan().getInput(scanId).streamSplits().limit(1))
                 .anyMatch(split ->
                     split instanceof Split.File(FileSplit file)
                         && BlobStores.isRemote(file.path()));
@@ -353,7 +357,7 @@ final class StageRun {
     for (StageLayout.SplitReference reference : task.input.splits()) {
       splits
           .computeIfAbsent(reference.scanId(), _ -> new ArrayList<>())
-          .add(job.plan().getSplits(reference.scanId()).get(reference.splitIndex()));
+          .add(getSplit(reference));
     }
     return new TaskAssignment(
         id,
@@ -369,6 +373,10 @@ final class StageRun {
         relayPlan == null || id.attemptNumber() > 0
             ? Map.of()
             : relayPlan.createRoutes(task, worker));
+  }
+
+  Split getSplit(StageLayout.SplitReference reference) {
+    return splitsByScanId.computeIfAbsent(reference.scanId(), job.plan()::getSplits).get(reference.splitIndex());
   }
 
   /** Ends an attempt without a result. The task is pending unless it has another attempt. */

@@ -30,7 +30,7 @@ final class TaskDivider {
           && !task.hasPenalties()
           && task.input.producerSlice() == null) {
         List<TaskInput> pieces =
-            divideInput(job.plan(), task.input, Math.min(workerCount, MAX_PIECE_COUNT));
+            divideInput(job.plan(), stage, task.input, Math.min(workerCount, MAX_PIECE_COUNT));
         if (pieces.size() > 1) {
           stage.replaceTask(task, pieces);
         }
@@ -51,7 +51,7 @@ final class TaskDivider {
             .allMatch(task -> !task.hasBeenCommitted && task.input.producerSlice() == null);
   }
 
-  private static List<TaskInput> divideInput(JobPlan plan, TaskInput input, int maxCount) {
+  private static List<TaskInput> divideInput(JobPlan plan, StageRun stage, TaskInput input, int maxCount) {
     if (input.splits().isEmpty()) {
       long[] partitionBytes = new long[input.endPartition() - input.startPartition()];
       long count =
@@ -76,7 +76,7 @@ final class TaskDivider {
     long[] rowCounts =
         splits.stream()
             .mapToLong(
-                split -> plan.getSplits(split.scanId()).get(split.splitIndex()).estimateRowCount())
+                split -> stage.getSplit(split).estimateRowCount())
             .toArray();
     double driverRowCount = Arrays.stream(rowCounts).asDoubleStream().sum() / input.driverCount();
     long count =

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.plan.scan.ScanInput;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -114,6 +115,13 @@ record SourceScanPlanner(
       case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
       case ScanSource.Series series -> new TableStatistics(series.count(), Map.of());
     };
+  }
+
+  @Override
+  public ScanInput planInput(PlanNode.TableScan scan) {
+    return scan.source() instanceof ScanSource.IcebergTable
+        ? files.planInput(scan)
+        : ScanInput.ofSplits(planSplits(scan));
   }
 
   @Override
