@@ -12,7 +12,6 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.storage.BlobInfo;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -124,10 +123,9 @@ public final class TextFilePlanner {
       // Whether the directory value of a JSON column is an error depends on all objects of the
       // file.
       boolean isDivisible =
-          FeatureFlag.TEXT_FILE_SPLITS.isEnabled()
-              && source.columns().stream()
-                  .allMatch(column ->
-                      directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
+          source.columns().stream()
+              .allMatch(column ->
+                  directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
       int partIndex = 0;
       for (FilePart part :
           isDivisible
@@ -136,14 +134,15 @@ public final class TextFilePlanner {
         long byteCount = part.endOffset() - part.startOffset();
         splits.add(
             new FileSplit(
-                file.location(),
-                file.sizeBytes(),
-                file.contentVersion(),
-                part.startOffset(),
-                part.endOffset(),
-                1 + byteCount / ASSUMED_FIELD_BYTES / source.columns().size(),
-                null,
-                FileProjection.of(directoryValues, List.of())).withRowGroupIndex(partIndex++));
+                    file.location(),
+                    file.sizeBytes(),
+                    file.contentVersion(),
+                    part.startOffset(),
+                    part.endOffset(),
+                    1 + byteCount / ASSUMED_FIELD_BYTES / source.columns().size(),
+                    null,
+                    FileProjection.of(directoryValues, List.of()))
+                .withRowGroupIndex(partIndex++));
       }
     }
     return splits;
