@@ -1,5 +1,6 @@
 package io.crossdock.plan.scan;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.Split;
@@ -29,7 +30,7 @@ class ScanInputTest {
   @Test
   void dividesSplitsBetweenDisjointShardSets() {
     ScanInput input = createInput();
-    long[] rowCounts = input.estimateRowCounts(SHARD_COUNT);
+    long[] rowCounts = countRowsByShard(input);
     List<Split> listed = new ArrayList<>();
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       List<Split> splits = input.listSplits(ShardSet.of(SHARD_COUNT, IntStream.of(shard)));
@@ -57,6 +58,33 @@ class ScanInputTest {
             IntStream.range(0, SHARD_COUNT)
                 .mapToObj(index -> createRowGroupSplit("file", index))
                 .toList());
-    assertThat(input.estimateRowCounts(SHARD_COUNT)).containsOnly(10);
+    assertThat(countRowsByShard(input)).containsOnly(10);
+  }
+
+  @Test
+  void listsOnlySelectedSplitsOfSharedBlocks() {
+    List<Split> splits = createInput().listSplits();
+    SplitBlock first = new SplitBlock(splits.subList(0, 100));
+    SplitBlock second = new SplitBlock(splits.subList(100, 200));
+    ScanInput input =
+        new ScanInput.SharedSplits(
+            List.of(
+                new SplitSelection(second, new BitSet()),
+                new SplitSelection(first, BitSet.valueOf(new long[] {0b1001})),
+                new SplitSelection(second, null)));
+    List<Split> expected = new ArrayList<>(List.of(splits.get(0), splits.get(3)));
+    expected.addAll(second.getSplits());
+    ShardSet shards = ShardSet.of(2, IntStream.of(1));
+
+    assertThat(input.listSplits()).isEqualTo(expected);
+    assertThat(input.streamSplits()).isEqualTo(expected);
+    assertThat(input.estimateRowCount()).isEqualTo(ScanInput.ofSplits(expected).estimateRowCount());
+    assertThat(input.listSplits(shards)).isEqualTo(ScanInput.ofSplits(expected).listSplits(shards));
+  }
+
+  private static long[] countRowsByShard(ScanInput input) {
+    long[] rowCounts = new long[SHARD_COUNT];
+    input.listSelections().forEach(selection -> selection.addRowCounts(rowCounts, 0));
+    return rowCounts;
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.function.LongSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.crossdock.exchange.SegmentId;
@@ -35,6 +36,7 @@ final class JobMailbox implements RunningJob {
 
   private final JobCoordinator job;
   private final Executor executor;
+  private final LongSupplier nanoClock;
   private final BiConsumer<JobMailbox, JobCoordinator> endListener;
   private final Queue<Consumer<JobCoordinator>> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
@@ -44,9 +46,9 @@ final class JobMailbox implements RunningJob {
       JobSpec spec,
       RetryBudgets budgets,
       CopyInventory copyInventory,
-      Executor executor,
-      BiConsumer<JobMailbox, JobCoordinator> endListener) {
+      Executor executor, LongSupplier nanoClock, BiConsumer<JobMailbox, JobCoordinator> endListener) {
     this.executor = executor;
+    this.nanoClock = nanoClock;
     this.endListener = endListener;
     job = new JobCoordinator(spec, budgets, copyInventory, event -> postEvent(_ -> event.run()));
   }
@@ -110,7 +112,7 @@ final class JobMailbox implements RunningJob {
 
   private void applyEvents() {
     while (!events.isEmpty() && !job.isEnded()) {
-      job.getStatistics().recordElapsedTime(System.nanoTime());
+      job.getStatistics().recordElapsedTime(nanoClock.getAsLong());
       try {
         for (int i = 0; i < MAX_EVENTS_PER_UPDATE && !events.isEmpty() && !job.isEnded(); i++) {
           events.remove().accept(job);

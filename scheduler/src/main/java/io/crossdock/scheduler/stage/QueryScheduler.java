@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -46,6 +47,7 @@ public final class QueryScheduler implements Membership.Listener {
   private final CopyInventory copyInventory = new CopyInventory();
 
   private final Executor executor;
+  private final LongSupplier nanoClock;
   private final Map<String, JobMailbox> jobs = new ConcurrentHashMap<>();
   private final StageHistory stageHistory = new StageHistory();
   private final RetryBudgets budgets = new RetryBudgets();
@@ -56,12 +58,18 @@ public final class QueryScheduler implements Membership.Listener {
   private boolean isBatchThrottled;
 
   public QueryScheduler() {
-    this(MAILBOX_THREADS);
+    this(MAILBOX_THREADS, System::nanoTime);
   }
 
-  /** Given the same events and the same order of {@code executor}, it sends the same messages. */
+  /** Creates a scheduler whose time does not advance. */
   QueryScheduler(Executor executor) {
+    this(executor, () -> 0);
+  }
+
+  /** Given the same events, times and order of {@code executor}, it sends the same messages. */
+  QueryScheduler(Executor executor, LongSupplier nanoClock) {
     this.executor = executor;
+    this.nanoClock = nanoClock;
   }
 
   /**
@@ -69,7 +77,7 @@ public final class QueryScheduler implements Membership.Listener {
    * same id, which is of an older epoch, is abandoned.
    */
   public RunningJob submitJob(JobSpec spec) {
-    JobMailbox mailbox = new JobMailbox(spec, budgets, copyInventory, executor, this::removeJob);
+    JobMailbox mailbox = new JobMailbox(spec, budgets, copyInventory, executor, nanoClock, this::removeJob);
     JobMailbox previous;
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> current = workers;

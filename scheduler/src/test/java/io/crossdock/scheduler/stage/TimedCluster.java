@@ -1,0 +1,240 @@
+package io.crossdock.scheduler.stage;
+
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.storage.CachePlacement;
+import java.util.concurrent.CompletableFuture;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.FileSplit;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import io.crossdock.rpc.NodeAddress;
+import java.util.Optional;
+import io.crossdock.plan.PlanNode;
+import java.util.Random;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import java.util.Set;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.SplitBlock;
+import io.crossdock.plan.scan.SplitSelection;
+import io.crossdock.plan.Stage;
+import io.crossdock.vector.WorkloadClass;
+import static org.assertj.core.api.Assertions.assertThat;
+/**
+ * Runs the real scheduler in simulated time, on {@link TimedWorker}s. One seed determines a run.
+ * Every result is checked to cover each row of its scan once. See journal/timed-simulation.md.
+ */
+final class TimedCluster {
+  static final int SHUFFLE_PARTITION_COUNT = 1024;
+  private static final int ROW_GROUPS_PER_SPLIT = 8;
+  private static final int SPLITS_PER_FILE = 4;
+  private static final int SPLITS_PER_BLOCK = 400;
+  private static final double DETECTION_SECONDS = 0.05;
+  private static final double TIMEOUT_SECONDS = 600;
+
+  final EventQueue events = new EventQueue();
+  final Random random;
+  final List<TimedWorker> workers = new ArrayList<>();
+  final Map<String, TimedQuery> queries = new LinkedHashMap<>();
+
+  /** By output, the scanned rows that it was computed from. */
+  final Map<SegmentId, Double> coveredRowCounts = new HashMap<>();
+
+  final Map<SegmentId, Double> outputBytes = new HashMap<>();
+  final QueryScheduler scheduler =
+      new QueryScheduler(action -> events.scheduleAfter(0.0001, () -> runOnMaster(action)), events::getNanos);
+
+  /** If set, the master's messages are encoded, and its jobs' real CPU time is summed. */
+  boolean measuresMaster;
+
+  long masterCpuNanos;
+  long masterMessageBytes;
+  private final int coreCount;
+  private final List<SplitBlock> table = new ArrayList<>();
+  private int runningQueryCount;
+  private CachePlacement placement;
+  boolean usesCopies;
+
+  TimedCluster(long seed, int workerCount, int coreCount, long rowsPerCore, long rowsPerSplit) {
+    random = new Random(seed);
+    this.coreCount = coreCount;
+    addWorkers(workerCount);
+    List<Split> splits = new ArrayList<>();
+    for (int index = 0; index < rowsPerCore * workerCount * coreCount / rowsPerSplit; index++) {
+      int offset = index % SPLITS_PER_FILE;
+      String path = "s3://warehouse/events/%d-%d.parquet".formatted(seed, index / SPLITS_PER_FILE);
+      splits.add(
+          new Split.File(
+              new FileSplit(path, SPLITS_PER_FILE, 0, offset, offset + 1, rowsPerSplit, null, null)
+                  .withRowGroupIndex(offset * ROW_GROUPS_PER_SPLIT)));
+    }
+    Lists.partition(splits, SPLITS_PER_BLOCK).forEach(block -> table.add(new SplitBlock(block)));
+    double tickSeconds = QueryScheduler.TICK_INTERVAL.toMillis() / 1e3;
+    events.scheduleRepeatedly(tickSeconds, tickSeconds, scheduler::handleTick);
+  }
+
+  void addWorkers(int count) {
+    for (int i = 0; i < count; i++) {
+      workers.add(new TimedWorker(this, workers.size(), coreCount));
+      scheduler.onWorkerJoined(workers.getLast().identity);
+    }
+    placement = CachePlacement.getSharedPlacement(workers.stream().map(worker -> worker.identity.name()).toList());
+  }
+
+  /**
+   * Gives the workers the properties of the measured machines: processors that differ by a factor
+   * of up to 2, stolen time, and streams on 8% of them.
+   */
+  void useSharedMachines() {
+    for (TimedWorker worker : workers) {
+      worker.processorSpeed = 1 / (1 + Math.pow(random.nextDouble(), 2));
+      worker.streamFraction = random.nextInt(100) < 8 ? 0.1 : 0;
+      double usualFraction = random.nextDouble(0.06, 0.14);
+      events.scheduleRepeatedly(
+          0,
+          random.nextDouble(3, 10),
+          () -> worker.stolenFraction = random.nextInt(40) == 0 ? random.nextDouble(0.2, 0.5) : usualFraction);
+    }
+  }
+
+  private void runOnMaster(Runnable action) {
+    long startNanos = getCpuNanos();
+    action.run();
+    masterCpuNanos += getCpuNanos() - startNanos;
+  }
+
+  private long getCpuNanos() {
+    return measuresMaster ? ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() : 0;
+  }
+
+  void killWorker(TimedWorker worker) {
+    worker.close();
+    events.scheduleAfter(DETECTION_SECONDS, () -> scheduler.onWorkerLost(worker.identity));
+  }
+
+  TimedWorker getWorker(NodeAddress address) {
+    return workers.get(address.port());
+  }
+
+  boolean isStoredOn(Split split, TimedWorker worker) {
+    FileSplit file = ((Split.File) split).file();
+    CachePlacement.Owners owners = placement.findOwners(file.path(), file.startOffset());
+    return workers.get(owners.firstIndex()) == worker || workers.get(owners.secondIndex()) == worker;
+  }
+
+  /** Selects consecutive splits, as a filter on the time does. */
+  private ScanInput selectSplits(double fraction) {
+    int totalCount = table.stream().mapToInt(block -> block.getSplits().size()).sum();
+    int count = (int) Math.ceil(totalCount * fraction);
+    int first = random.nextInt(totalCount - count + 1);
+    List<SplitSelection> selections = new ArrayList<>();
+    for (int index = first / SPLITS_PER_BLOCK; index * SPLITS_PER_BLOCK < first + count; index++) {
+      int size = table.get(index).getSplits().size();
+      BitSet indexes = new BitSet();
+      indexes.set(Math.max(0, first - index * SPLITS_PER_BLOCK), Math.min(size, first + count - index * SPLITS_PER_BLOCK));
+      selections.add(new SplitSelection(table.get(index), indexes.cardinality() == size ? null : indexes));
+    }
+    return new ScanInput.SharedSplits(selections);
+  }
+
+  /** Gives each worker one bucket of a copy of the table, and its successor the replica. */
+  void addCopy() {
+    usesCopies = true;
+    int count = workers.size();
+    List<FileId> files =
+        table.stream().flatMap(block -> block.getSplits().stream())
+            .map(split -> FileIds.computeId(((Split.File) split).file())).distinct().toList();
+    CopyPart part = new CopyPart("part", 0, List.of(), List.of(), null, count, files, Set.of(), 1);
+    for (int index = 0; index < count; index++) {
+      int previous = (index + count - 1) % count;
+      scheduler.getCopyInventory().applyReport(
+          workers.get(index),
+          new CopyReport(Map.of("part", Map.of(index, 1L, previous, 1L)), List.of(part), Set.of(previous), 0));
+    }
+  }
+
+  TimedQuery submitQuery(QueryModel model) {
+    ScanInput input = selectSplits(model.tableFraction());
+    List<Stage> stages = new ArrayList<>();
+    int partitionCount = model.shuffleBytesPerRow() == 0 ? 1 : SHUFFLE_PARTITION_COUNT;
+    if (usesCopies && model.tableFraction() == 1) {
+      stages.add(
+          new Stage(0, ScriptedCluster.createScan(0), List.of(), workers.size(), false, null, false,
+              new BucketedCopy(workers.size(), List.of("part"), null)));
+      addReader(stages, partitionCount);
+    } else {
+      stages.add(new Stage(0, ScriptedCluster.createScan(0), List.of(), partitionCount, false));
+    }
+    if (partitionCount > 1) {
+      addReader(stages, 1);
+    }
+    stages.add(new Stage(stages.size(), new PlanNode.ExchangeRead(stages.size() - 1, List.of(), true), List.of(), 1, false));
+    String jobId = "query-" + queries.size();
+    TimedQuery query = new TimedQuery(model, events.getSeconds(), input.estimateRowCount());
+    queries.put(jobId, query);
+    runningQueryCount++;
+    DistributedPlan plan = new DistributedPlan(stages, new EvaluationContext(0, 0, "UTC", "user"));
+    long startNanos = getCpuNanos();
+    RunningJob job =
+        scheduler.submitJob(
+            new JobSpec(jobId, WorkloadClass.INTERACTIVE, new JobPlan(plan, Map.of(0, input), Map.of(), 1, 0), null));
+    CompletableFuture<Optional<SegmentRef>> output = job.requestNextOutput(false);
+    masterCpuNanos += getCpuNanos() - startNanos;
+    output.whenComplete((_, _) -> events.scheduleAfter(0, () -> finishQuery(query, job, output.join().orElseThrow())));
+    return query;
+  }
+
+  private static void addReader(List<Stage> stages, int partitionCount) {
+    PlanNode read = new PlanNode.ExchangeRead(stages.size() - 1, List.of(), false);
+    stages.add(new Stage(stages.size(), read, List.of(), partitionCount, false));
+  }
+
+  private void finishQuery(TimedQuery query, RunningJob job, SegmentRef result) {
+    assertThat(Math.round(coveredRowCounts.get(result.id())))
+        .as("rows in the result of %s", result.id().jobId())
+        .isEqualTo(query.expectedRowCount);
+    query.latency = events.getSeconds() - query.submitTime;
+    query.counters = job.getCounters();
+    runningQueryCount--;
+    job.release();
+  }
+
+  void awaitQueries() {
+    events.runUntil(() -> runningQueryCount == 0, TIMEOUT_SECONDS);
+    assertThat(runningQueryCount).as("unfinished queries").isZero();
+  }
+
+  TimedQuery runQuery(QueryModel model) {
+    TimedQuery query = submitQuery(model);
+    awaitQueries();
+    return query;
+  }
+
+  /** Submits the mix with Poisson arrivals, and returns its queries when they have finished. */
+  List<TimedQuery> runMix(double queriesPerSecond, double durationSeconds) {
+    Random arrivals = new Random(random.nextLong());
+    List<TimedQuery> submitted = new ArrayList<>();
+    for (double time = 0; time < durationSeconds; time += arrivals.nextExponential() / queriesPerSecond) {
+      QueryModel model = QueryModel.drawFromMix(arrivals);
+      events.scheduleAfter(time, () -> submitted.add(submitQuery(model)));
+    }
+    events.runUntil(() -> false, durationSeconds);
+    awaitQueries();
+    return submitted;
+  }
+
+  static double findLatency(List<TimedQuery> queries, double fraction) {
+    return TimedQuery.findQuantile(queries.stream().map(query -> query.latency), fraction);
+  }
+}
