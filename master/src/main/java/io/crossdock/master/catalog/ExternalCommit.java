@@ -15,7 +15,7 @@ import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.StatementExecutor;
-import io.crossdock.master.statement.authorization.StatementAuthorizer;
+import io.crossdock.master.statement.StatementHandlers;
 import io.crossdock.master.statement.ddl.CatalogStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
 import io.crossdock.master.statement.query.StatementScope;
@@ -449,7 +449,7 @@ final class ExternalCommit {
     StatementScope scope = createScope();
     Statement creation = new Statement.CreateTable(name, false, List.of(), Map.of());
     transaction.stageChange(
-        view -> StatementAuthorizer.authorizeStatement(creation, scope.withTransaction(view)));
+        view -> StatementHandlers.authorizeStatement(creation, scope.withTransaction(view)));
     Relation table =
         CatalogStatements.createTableEntry(
             name,

@@ -117,7 +117,7 @@ public record WritePlan(
       Cancellation cancellation,
       Consumer<DistributedPlan> jobListener) {
     Statement statement = parsed.statement();
-    StatementAuthorizer.authorizeStatement(statement, scope);
+    new StatementAuthorizer(scope).checkWrite(statement);
 
     if (statement instanceof Statement.CopyFrom copy) {
       return Optional.of(
@@ -455,9 +455,7 @@ public record WritePlan(
             scan.source() instanceof ScanSource.IcebergTable source
                 && !source.readsRewrittenFiles()
                 && source.metadataLocation().equals(table.metadataLocation()))
-        .allMatch(scan ->
-            current.hasSameScanInput(
-                scan, job.getSplits(scan.scanId())));
+        .allMatch(scan -> current.hasSameScanInput(scan, job.getSplits(scan.scanId())));
   }
 
   private QueryException createConflict(String reason) {
