@@ -1,7 +1,5 @@
 package io.crossdock.catalog;
 
-import java.util.BitSet;
-import java.util.function.IntPredicate;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import io.crossdock.parquet.format.ColumnBounds;
@@ -16,6 +14,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
@@ -156,7 +156,10 @@ final class FileSelector {
   }
 
   private List<NestedField> listFields(@Nullable Expression predicate) {
-    return Expressions.findColumns(predicate).stream().map(fields::get).filter(Objects::nonNull).toList();
+    return Expressions.findColumns(predicate).stream()
+        .map(fields::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Returns the manifests that cannot be excluded unread. */
@@ -164,7 +167,8 @@ final class FileSelector {
     return table.getDataManifests().stream()
         .filter(manifest ->
             evaluatePredicate(filter, manifest::getPartitionBounds) != StatisticsFilter.Match.NONE
-                && evaluatePredicate(filter, manifest::getKnownBounds) != StatisticsFilter.Match.NONE)
+                && evaluatePredicate(filter, manifest::getKnownBounds)
+                    != StatisticsFilter.Match.NONE)
         .toList();
   }
 
@@ -195,8 +199,14 @@ final class FileSelector {
       retainFiles(
           selected,
           index ->
-              bucketFilter.buckets().contains(
-                  entries.dataFiles().get(index).partition().get(bucketFilter.partitionIndex(), Object.class)));
+              bucketFilter
+                  .buckets()
+                  .contains(
+                      entries
+                          .dataFiles()
+                          .get(index)
+                          .partition()
+                          .get(bucketFilter.partitionIndex(), Object.class)));
     }
     return selected;
   }
@@ -215,7 +225,8 @@ final class FileSelector {
     if (evaluatePredicate(conjunct, manifest::getKnownBounds) == StatisticsFilter.Match.ALL) {
       return false;
     }
-    return listFields(conjunct).stream().anyMatch(field -> entries.findCommonBounds(field).isEmpty())
+    return listFields(conjunct).stream()
+            .anyMatch(field -> entries.findCommonBounds(field).isEmpty())
         || evaluatePredicate(conjunct, field -> entries.findCommonBounds(field).orElseThrow())
             == StatisticsFilter.Match.NONE;
   }
@@ -233,8 +244,6 @@ final class FileSelector {
                   : fieldBounds.apply(field).convertFromStored(column.type());
             });
   }
-
-  
 
   private List<BucketFilter> createBucketFilters(int specId) {
     List<PartitionField> partitionFields = table.getMetadata().spec(specId).fields();

@@ -209,7 +209,12 @@ final class Manifest {
           deleteFile -> deleteFiles.add(deleteFile.copyWithoutStats()));
     }
     return new ManifestEntries(
-        getSpec().partitionType(), file.firstRowId(), dataFiles, deleteFiles, fileBounds, new ConcurrentHashMap<>());
+        getSpec().partitionType(),
+        file.firstRowId(),
+        dataFiles,
+        deleteFiles,
+        fileBounds,
+        new ConcurrentHashMap<>());
   }
 
   /** Returns the summary of each of {@code fields}, without keeping anything per file. */

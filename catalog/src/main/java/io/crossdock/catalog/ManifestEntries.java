@@ -1,15 +1,15 @@
 package io.crossdock.catalog;
 
-import java.util.Comparator;
-import io.crossdock.vector.DataType;
-import java.util.Optional;
-import io.crossdock.vector.ValueOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.parquet.format.ColumnBounds;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ValueOrder;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
@@ -51,15 +51,25 @@ record ManifestEntries(
   private Optional<ColumnBounds> intersectBounds(NestedField field) {
     List<ColumnBounds> bounds = requireNonNull(fileBounds.get(field));
     DataType type = IcebergTypes.toSqlType(field.type());
-    Comparator<ScalarValue> order = (first, second) -> ValueOrder.compareValues(type, first, second);
+    Comparator<ScalarValue> order =
+        (first, second) -> ValueOrder.compareValues(type, first, second);
     ScalarValue unknown = ScalarValue.ofNull();
     ScalarValue min =
-        bounds.stream().map(ColumnBounds::min).filter(value -> !value.isNull()).max(order).orElse(unknown);
+        bounds.stream()
+            .map(ColumnBounds::min)
+            .filter(value -> !value.isNull())
+            .max(order)
+            .orElse(unknown);
     ScalarValue max =
-        bounds.stream().map(ColumnBounds::max).filter(value -> !value.isNull()).min(order).orElse(unknown);
+        bounds.stream()
+            .map(ColumnBounds::max)
+            .filter(value -> !value.isNull())
+            .min(order)
+            .orElse(unknown);
     return bounds.stream().allMatch(ColumnBounds::mayHaveValues)
             && (min.isNull() || max.isNull() || order.compare(min, max) <= 0)
-        ? Optional.of(new ColumnBounds(min, max, bounds.stream().allMatch(ColumnBounds::mayHaveNulls), true))
+        ? Optional.of(
+            new ColumnBounds(min, max, bounds.stream().allMatch(ColumnBounds::mayHaveNulls), true))
         : Optional.empty();
   }
 

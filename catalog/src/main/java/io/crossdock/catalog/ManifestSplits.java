@@ -1,13 +1,15 @@
 package io.crossdock.catalog;
 
-import java.util.BitSet;
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.plan.scan.SplitBlock;
+import io.crossdock.plan.scan.SplitSelection;
 import io.crossdock.plan.table.DeletionVectorLocation;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.scan.SplitBlock;
-import io.crossdock.plan.scan.SplitSelection;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The splits of all files of a manifest, and the deletion vectors that they were created with.
  * Immutable.
@@ -27,7 +29,10 @@ record ManifestSplits(
 
   /** A manifest, and the settings of a table version that the splits of its files depend on. */
   record Key(
-      String manifestPath, String rootDirectory, @Nullable Long firstRowId, int rowGroupsPerSplit) {}
+      String manifestPath,
+      String rootDirectory,
+      @Nullable Long firstRowId,
+      int rowGroupsPerSplit) {}
 
   /** Returns the splits of {@code fileIndexes}, or all if that is null. Requires a block. */
   SplitSelection selectFiles(@Nullable BitSet fileIndexes) {

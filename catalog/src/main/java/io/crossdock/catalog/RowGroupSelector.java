@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import io.crossdock.plan.scan.ScanInput;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -16,10 +15,10 @@ import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStore;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +63,8 @@ public final class RowGroupSelector {
     if (filter == null
         || input.countSplits() < 2
         || !(scan.source() instanceof ScanSource.IcebergTable)
-        || input.streamSplits()
+        || input
+            .streamSplits()
             .map(split -> ((Split.File) split).file().path())
             .distinct()
             .skip(MAX_FILE_COUNT)

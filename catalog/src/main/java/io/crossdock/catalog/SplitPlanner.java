@@ -1,34 +1,32 @@
 package io.crossdock.catalog;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.concurrent.locks.Lock;
-import org.apache.iceberg.ManifestFile;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.scan.SplitBlock;
 import io.crossdock.plan.scan.SplitSelection;
-import java.util.stream.Stream;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.Split;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.PrimitiveIterator;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.util.PropertyUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts the files that one scan of an Iceberg table reads into splits. */
 final class SplitPlanner {
@@ -114,7 +112,8 @@ final class SplitPlanner {
 
   private ManifestSplits.Key createKey(Manifest manifest) {
     ManifestFile file = manifest.getFile();
-    return new ManifestSplits.Key(file.path(), table.getRootDirectory(), file.firstRowId(), rowGroupsPerSplit);
+    return new ManifestSplits.Key(
+        file.path(), table.getRootDirectory(), file.firstRowId(), rowGroupsPerSplit);
   }
 
   /** Keeps the cached block unless a deletion vector of {@code files} has changed. */
@@ -139,7 +138,11 @@ final class SplitPlanner {
       cached = manifest.getCache().findSplits(key);
       ManifestSplits splits =
           cached != null && cached.vectorsByFileIndex().equals(vectors)
-              ? new ManifestSplits(cached.block(), cached.firstSplitIndexes(), cached.vectorsByFileIndex(), deleteManifestPaths)
+              ? new ManifestSplits(
+                  cached.block(),
+                  cached.firstSplitIndexes(),
+                  cached.vectorsByFileIndex(),
+                  deleteManifestPaths)
               : createSplits(files, vectors, deleteManifestPaths);
       manifest.getCache().putSplits(key, splits);
       return splits;
@@ -149,10 +152,13 @@ final class SplitPlanner {
   }
 
   private ManifestSplits createSplits(
-      List<DataFile> files, Map<Integer, DeletionVectorLocation> vectors, List<String> deleteManifestPaths) {
+      List<DataFile> files,
+      Map<Integer, DeletionVectorLocation> vectors,
+      List<String> deleteManifestPaths) {
     if (!files.stream()
         .allMatch(file ->
-            file.format() == FileFormat.PARQUET && file.location().startsWith(table.getRootDirectory()))) {
+            file.format() == FileFormat.PARQUET
+                && file.location().startsWith(table.getRootDirectory()))) {
       return new ManifestSplits(null, new int[0], vectors, deleteManifestPaths);
     }
     List<Split> splits = new ArrayList<>();
@@ -161,7 +167,8 @@ final class SplitPlanner {
       addSplits(files.get(index), 0, splits);
       firstSplitIndexes[index + 1] = splits.size();
     }
-    return new ManifestSplits(new SplitBlock(splits), firstSplitIndexes, vectors, deleteManifestPaths);
+    return new ManifestSplits(
+        new SplitBlock(splits), firstSplitIndexes, vectors, deleteManifestPaths);
   }
 
   /** {@code versionFinder} returns the content version of each of the selected files. */
@@ -176,36 +183,36 @@ final class SplitPlanner {
   }
 
   private void addSplits(DataFile file, long cacheVersion, List<Split> splits) {
-      if (file.format() != FileFormat.PARQUET) {
-        throw QueryException.createUnsupported("Iceberg data files in the format " + file.format());
-      }
-      DeletionVectorLocation vector = table.findDeletionVectorLocation(file);
-      long liveRowCount = file.recordCount() - (vector == null ? 0 : vector.deletedRowCount());
-      List<Long> offsets = getSplitOffsets(file);
-      long sizeBytes = file.fileSizeInBytes();
-      
-      FileProjection projection = table.findProjection(file);
-      for (int i = 0; i < offsets.size() && liveRowCount > 0; i += rowGroupsPerSplit) {
-        long start = i == 0 ? 0 : offsets.get(i);
-        long end =
-            i + rowGroupsPerSplit < offsets.size() ? offsets.get(i + rowGroupsPerSplit) : sizeBytes;
-        long rowCount = (long) Math.ceil((double) liveRowCount * (end - start) / sizeBytes);
-        splits.add(
-            new Split.File(
-                new FileSplit(
-                        file.location(),
-                        sizeBytes,
-                        cacheVersion,
-                        start,
-                        end,
-                        rowCount,
-                        vector,
-                        projection,
-                        file.firstRowId(),
-                        file.dataSequenceNumber())
-                    .withRowGroupIndex(i)));
-      }
+    if (file.format() != FileFormat.PARQUET) {
+      throw QueryException.createUnsupported("Iceberg data files in the format " + file.format());
     }
+    DeletionVectorLocation vector = table.findDeletionVectorLocation(file);
+    long liveRowCount = file.recordCount() - (vector == null ? 0 : vector.deletedRowCount());
+    List<Long> offsets = getSplitOffsets(file);
+    long sizeBytes = file.fileSizeInBytes();
+
+    FileProjection projection = table.findProjection(file);
+    for (int i = 0; i < offsets.size() && liveRowCount > 0; i += rowGroupsPerSplit) {
+      long start = i == 0 ? 0 : offsets.get(i);
+      long end =
+          i + rowGroupsPerSplit < offsets.size() ? offsets.get(i + rowGroupsPerSplit) : sizeBytes;
+      long rowCount = (long) Math.ceil((double) liveRowCount * (end - start) / sizeBytes);
+      splits.add(
+          new Split.File(
+              new FileSplit(
+                      file.location(),
+                      sizeBytes,
+                      cacheVersion,
+                      start,
+                      end,
+                      rowCount,
+                      vector,
+                      projection,
+                      file.firstRowId(),
+                      file.dataSequenceNumber())
+                  .withRowGroupIndex(i)));
+    }
+  }
 
   private static List<Long> getSplitOffsets(DataFile file) {
     List<Long> offsets = file.splitOffsets();
@@ -214,7 +221,7 @@ final class SplitPlanner {
 
   /** Returns one of each {@code interval} consecutive splits. */
   static List<Split> sampleSplits(List<Split> splits, int interval) {
-    
+
     // A fixed step could match a period of the data, such as the time of day.
     SplittableRandom random = new SplittableRandom(0);
     List<Split> sample = new ArrayList<>();

@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import io.crossdock.plan.scan.ScanInput;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
@@ -11,6 +10,7 @@ import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.storage.BlobInfo;
@@ -453,13 +453,17 @@ public final class TableStore implements ScanPlanner {
         SplitPlanner planner = new SplitPlanner(table, scan);
         ScanInput input = planner.selectSharedSplits();
         if (input == null) {
-          input = ScanInput.ofSplits(planner.planSplits(files -> adoptedFileVersions.findVersions(table, files)));
+          input =
+              ScanInput.ofSplits(
+                  planner.planSplits(files -> adoptedFileVersions.findVersions(table, files)));
         }
         yield source.sampleInterval() == 0
             ? input
-            : ScanInput.ofSplits(SplitPlanner.sampleSplits(input.listSplits(), source.sampleInterval()));
+            : ScanInput.ofSplits(
+                SplitPlanner.sampleSplits(input.listSplits(), source.sampleInterval()));
       }
-      case ScanSource.ParquetFiles files -> ScanInput.ofSplits(openParquetFiles(files.pattern()).planSplits(scan));
+      case ScanSource.ParquetFiles files ->
+          ScanInput.ofSplits(openParquetFiles(files.pattern()).planSplits(scan));
       default ->
           throw new IllegalArgumentException(
               "source %s is not stored in files".formatted(scan.source()));

@@ -1,10 +1,10 @@
 package io.crossdock.plan.scan;
 
-import java.util.ArrayList;
 import com.google.common.math.LongMath;
-import java.util.stream.Stream;
 import io.crossdock.plan.Split;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All that one scan of a job reads. It is fixed before the job's first task, and a durable job

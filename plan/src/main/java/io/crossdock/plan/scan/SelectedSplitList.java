@@ -1,15 +1,14 @@
 package io.crossdock.plan.scan;
 
-import java.util.AbstractList;
-import java.util.RandomAccess;
-
+import io.crossdock.plan.Split;
 import java.util.AbstractList;
 import java.util.Arrays;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.crossdock.plan.Split;
+import java.util.RandomAccess;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** A view of the splits of some selections, which copies none. */
 final class SelectedSplitList extends AbstractList<Split> implements RandomAccess {
   private final List<SplitSelection> selections;
@@ -42,7 +41,8 @@ final class SelectedSplitList extends AbstractList<Split> implements RandomAcces
     int blockIndex =
         selection.indexes() == null
             ? offset
-            : indexesBySelection.computeIfAbsent(selectionIndex, _ -> selection.streamIndexes().toArray())[offset];
+            : indexesBySelection
+                .computeIfAbsent(selectionIndex, _ -> selection.streamIndexes().toArray())[offset];
     return selection.block().getSplits().get(blockIndex);
   }
 }

@@ -1,10 +1,11 @@
 package io.crossdock.plan.scan;
 
+import io.crossdock.plan.Split;
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.Split;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The splits of a block that one scan reads.
  *

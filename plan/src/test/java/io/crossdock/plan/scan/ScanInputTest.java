@@ -1,11 +1,11 @@
 package io.crossdock.plan.scan;
 
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

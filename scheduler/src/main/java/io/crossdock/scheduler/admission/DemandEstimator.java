@@ -1,14 +1,12 @@
 package io.crossdock.scheduler.admission;
 
-import java.util.Objects;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.plan.scan.SplitSelection;
-import java.util.stream.Stream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.scan.SplitSelection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.stage.JobPlan;
@@ -19,6 +17,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Estimates the demand of jobs. A column of a remote file counts as cached if a query of this
@@ -63,7 +63,9 @@ public final class DemandEstimator {
         }
         for (Map.Entry<String, Long> file : countUnreadRowsByPath(input, scanMask).entrySet()) {
           uncachedBytes +=
-              file.getValue() * countUncachedColumns(file.getKey(), scanMask) * STORED_BYTES_PER_VALUE;
+              file.getValue()
+                  * countUncachedColumns(file.getKey(), scanMask)
+                  * STORED_BYTES_PER_VALUE;
         }
       }
     }
@@ -90,14 +92,17 @@ public final class DemandEstimator {
           selections.stream()
               .filter(selection -> selection.indexes() == null)
               .forEach(selection ->
-                  blockMasks.asMap().merge(selection.block().getId(), scanMask, (first, second) -> first | second));
+                  blockMasks
+                      .asMap()
+                      .merge(
+                          selection.block().getId(), scanMask, (first, second) -> first | second));
         }
       }
     }
   }
 
   private int countUncachedColumns(String path, long scanMask) {
-    
+
     Long cachedMask = columnMasks.getIfPresent(path.hashCode());
     return Long.bitCount(cachedMask == null ? scanMask : scanMask & ~cachedMask);
   }
@@ -115,14 +120,20 @@ public final class DemandEstimator {
     return mask;
   }
 
-  /** Omits local files, and blocks whose columns of {@code scanMask} are known to have been read. */
+  /**
+   * Omits local files, and blocks whose columns of {@code scanMask} are known to have been read.
+   */
   private Map<String, Long> countUnreadRowsByPath(ScanInput input, long scanMask) {
     Stream<Split> splits =
         input instanceof ScanInput.SharedSplits(List<SplitSelection> selections)
             ? selections.stream()
-                .filter(selection -> selection.streamSplits().limit(1).anyMatch(DemandEstimator::isRemoteFile))
                 .filter(selection ->
-                    (scanMask & ~Objects.requireNonNullElse(blockMasks.getIfPresent(selection.block().getId()), 0L)) != 0)
+                    selection.streamSplits().limit(1).anyMatch(DemandEstimator::isRemoteFile))
+                .filter(selection ->
+                    (scanMask
+                            & ~Objects.requireNonNullElse(
+                                blockMasks.getIfPresent(selection.block().getId()), 0L))
+                        != 0)
                 .flatMap(SplitSelection::streamSplits)
             : input.streamSplits().filter(DemandEstimator::isRemoteFile);
     Map<String, Long> rowCounts = new HashMap<>();

@@ -1,12 +1,12 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.plan.scan.ScanInput;
 import com.google.common.base.Suppliers;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.derived.CopyDemand;
@@ -83,7 +83,8 @@ public final class CopyRequests implements CopyAdvisor {
     Set<FileId> scannedFiles = snapshot.listFiles(splits);
     List<HeldPart> selected =
         snapshot.selectParts(
-            candidates.stream().filter(held -> !Collections.disjoint(scannedFiles, held.part().files())),
+            candidates.stream()
+                .filter(held -> !Collections.disjoint(scannedFiles, held.part().files())),
             workers.get());
     List<HeldPart> usable = SnapshotFiles.isSkewed(selected, workers.get()) ? List.of() : selected;
     double coveredRowCount = 0;

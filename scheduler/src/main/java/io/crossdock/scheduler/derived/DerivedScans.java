@@ -92,7 +92,8 @@ public final class DerivedScans {
           // A result without ORDER BY and a written table keep the order of their source.
           inputsByScanId.put(
               scan.scanId(),
-              applyFilter(stage, scan, input, scanPlanner, stage.id() != job.plan().getRootStage().id()));
+              applyFilter(
+                  stage, scan, input, scanPlanner, stage.id() != job.plan().getRootStage().id()));
         }
       }
     }
@@ -112,7 +113,10 @@ public final class DerivedScans {
                 && limit.findNodes(PlanNode.Aggregate.class).isEmpty());
   }
 
-  private ScanInput applyFilter(Stage stage, PlanNode.TableScan scan, ScanInput input,
+  private ScanInput applyFilter(
+      Stage stage,
+      PlanNode.TableScan scan,
+      ScanInput input,
       ScanPlanner scanPlanner,
       boolean allowsReordering) {
     List<StatisticsFilter.EqualityConstraint> filters =
@@ -138,10 +142,14 @@ public final class DerivedScans {
     StatisticsFilter.EqualityConstraint filter =
         Collections.min(filters, Comparator.comparingDouble(estimator));
     double selectivity = estimator.applyAsDouble(filter);
-    boolean isLookup = selectivity * statistics.rowCount() <= MAX_INDEXED_ROWS_PER_VALUE * filter.values().size();
+    boolean isLookup =
+        selectivity * statistics.rowCount() <= MAX_INDEXED_ROWS_PER_VALUE * filter.values().size();
     if (isLookup
         ? !usesIndexes
-        : selectivity > MAX_COPY_SELECTIVITY || !allowsReordering || !usesCopies || scan.isReplicated()) {
+        : selectivity > MAX_COPY_SELECTIVITY
+            || !allowsReordering
+            || !usesCopies
+            || scan.isReplicated()) {
       return input;
     }
     List<Split> splits = input.listSplits();
@@ -156,7 +164,9 @@ public final class DerivedScans {
       if (indexes.size() < files.size()) {
         requests.recordScan(files, specFactory, INDEX_GAIN_RATIO);
       }
-      return indexes.isEmpty() ? input : ScanInput.ofSplits(IndexSearch.selectSplits(splits, indexes, filter));
+      return indexes.isEmpty()
+          ? input
+          : ScanInput.ofSplits(IndexSearch.selectSplits(splits, indexes, filter));
     }
     Function<FileSplit, EntrySpec> specFactory =
         EntryRequests.describeCopies(scan, filter.column());

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.function.LongSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.crossdock.exchange.SegmentId;
@@ -19,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,9 @@ final class JobMailbox implements RunningJob {
       JobSpec spec,
       RetryBudgets budgets,
       CopyInventory copyInventory,
-      Executor executor, LongSupplier nanoClock, BiConsumer<JobMailbox, JobCoordinator> endListener) {
+      Executor executor,
+      LongSupplier nanoClock,
+      BiConsumer<JobMailbox, JobCoordinator> endListener) {
     this.executor = executor;
     this.nanoClock = nanoClock;
     this.endListener = endListener;

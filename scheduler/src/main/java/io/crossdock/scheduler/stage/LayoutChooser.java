@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.math.IntMath;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.RangePartitioning;
-import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import java.math.RoundingMode;
 import java.util.Arrays;

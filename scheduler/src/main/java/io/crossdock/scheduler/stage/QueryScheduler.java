@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -26,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -77,7 +77,8 @@ public final class QueryScheduler implements Membership.Listener {
    * same id, which is of an older epoch, is abandoned.
    */
   public RunningJob submitJob(JobSpec spec) {
-    JobMailbox mailbox = new JobMailbox(spec, budgets, copyInventory, executor, nanoClock, this::removeJob);
+    JobMailbox mailbox =
+        new JobMailbox(spec, budgets, copyInventory, executor, nanoClock, this::removeJob);
     JobMailbox previous;
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> current = workers;

@@ -1,11 +1,11 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.plan.scan.ScanInput;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.rpc.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

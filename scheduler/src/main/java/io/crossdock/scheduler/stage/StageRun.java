@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.metastore.job.StageLayout.ProducerSlice;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -349,9 +348,7 @@ final class StageRun {
     workers.takeSlots(task.attempts.getLast());
     Map<Integer, List<Split>> splits = new HashMap<>();
     for (StageLayout.SplitReference reference : task.input.splits()) {
-      splits
-          .computeIfAbsent(reference.scanId(), _ -> new ArrayList<>())
-          .add(getSplit(reference));
+      splits.computeIfAbsent(reference.scanId(), _ -> new ArrayList<>()).add(getSplit(reference));
     }
     return new TaskAssignment(
         id,
@@ -370,7 +367,9 @@ final class StageRun {
   }
 
   Split getSplit(StageLayout.SplitReference reference) {
-    return splitsByScanId.computeIfAbsent(reference.scanId(), job.plan()::getSplits).get(reference.splitIndex());
+    return splitsByScanId
+        .computeIfAbsent(reference.scanId(), job.plan()::getSplits)
+        .get(reference.splitIndex());
   }
 
   /** Ends an attempt without a result. The task is pending unless it has another attempt. */

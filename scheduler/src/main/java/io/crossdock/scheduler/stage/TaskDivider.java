@@ -49,7 +49,8 @@ final class TaskDivider {
             .allMatch(task -> !task.hasBeenCommitted && task.input.producerSlice() == null);
   }
 
-  private static List<TaskInput> divideInput(JobPlan plan, StageRun stage, TaskInput input, int maxCount) {
+  private static List<TaskInput> divideInput(
+      JobPlan plan, StageRun stage, TaskInput input, int maxCount) {
     if (input.splits().isEmpty()) {
       long[] partitionBytes = new long[input.endPartition() - input.startPartition()];
       long count =
@@ -72,10 +73,7 @@ final class TaskDivider {
     }
     List<SplitReference> splits = input.splits();
     long[] rowCounts =
-        splits.stream()
-            .mapToLong(
-                split -> stage.getSplit(split).estimateRowCount())
-            .toArray();
+        splits.stream().mapToLong(split -> stage.getSplit(split).estimateRowCount()).toArray();
     double driverRowCount = Arrays.stream(rowCounts).asDoubleStream().sum() / input.driverCount();
     long count =
         (long) Math.min(maxCount, driverRowCount * plan.sizeFactor() / TaskSizer.MIN_DRIVER_ROWS);

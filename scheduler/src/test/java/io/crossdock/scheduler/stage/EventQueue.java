@@ -1,14 +1,16 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.function.BooleanSupplier;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+
 /** Simulated time. Events with equal times run in the order of their scheduling. */
 final class EventQueue {
   private record Event(long timeNanos, long sequenceNumber, Runnable action) {}
 
   private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequenceNumber));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequenceNumber));
   private long nowNanos = 1;
   private long sequenceNumber;
 
@@ -21,7 +23,8 @@ final class EventQueue {
   }
 
   void scheduleAfter(double delaySeconds, Runnable action) {
-    events.add(new Event(nowNanos + (long) Math.ceil(delaySeconds * 1e9), sequenceNumber++, action));
+    events.add(
+        new Event(nowNanos + (long) Math.ceil(delaySeconds * 1e9), sequenceNumber++, action));
   }
 
   /** Runs {@code action} after {@code delaySeconds}, and then every {@code intervalSeconds}. */

@@ -1,6 +1,7 @@
 package io.crossdock.scheduler.stage;
 
 import java.util.Random;
+
 /**
  * The costs of a query that scans a table, optionally shuffles, and returns a small result. Times
  * are those of a core with the speed 1, and include the kernel, the JIT compiler and collections.
@@ -8,7 +9,8 @@ import java.util.Random;
  * @param tableFraction the part of the table's files that it scans
  * @param shuffleBytesPerRow 0 if each task of the scan has only a few groups
  */
-record QueryModel(String name, double tableFraction, double nanosPerRow, double shuffleBytesPerRow) {
+record QueryModel(
+    String name, double tableFraction, double nanosPerRow, double shuffleBytesPerRow) {
   static final QueryModel SHORT = new QueryModel("short", 1.0 / 90, 25, 0);
   static final QueryModel MEDIUM = new QueryModel("medium", 1.0 / 3, 25, 0.02);
   static final QueryModel JOIN = new QueryModel("q14", 1, 25, 0);

@@ -1,25 +1,25 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.crossdock.protocol.AttemptId;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
-import java.util.Set;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.table.WriteResult;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskCommit;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
-import io.crossdock.plan.table.WriteResult;
-import io.crossdock.protocol.MasterMessage.StartStage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** An attempt on a {@link TimedWorker}. Its input becomes work as it arrives. */
 final class TimedAttempt {
@@ -75,7 +75,10 @@ final class TimedAttempt {
     assignment.splits().values().forEach(this::addSplits);
     if (stage.message.copyExchanges().containsKey(getId().stageId() - 1)) {
       int bucketCount = stage.message.copyExchanges().get(0).getCopy().bucketCount();
-      addRows((double) query.expectedRowCount * (assignment.endPartition() - assignment.firstPartition()) / bucketCount);
+      addRows(
+          (double) query.expectedRowCount
+              * (assignment.endPartition() - assignment.firstPartition())
+              / bucketCount);
       readCount = stage.producerCount;
     }
   }
@@ -96,7 +99,8 @@ final class TimedAttempt {
     for (Split split : splits) {
       addRows(split.estimateRowCount());
       if (!cluster.isStoredOn(split, worker)) {
-        remainingSeconds += split.estimateRowCount() * STORED_BYTES_PER_ROW * TimedWorker.SECONDS_PER_BYTE;
+        remainingSeconds +=
+            split.estimateRowCount() * STORED_BYTES_PER_ROW * TimedWorker.SECONDS_PER_BYTE;
       }
     }
   }
@@ -131,19 +135,26 @@ final class TimedAttempt {
     double fraction =
         stage.message.stage().getExchangeReads().getFirst().isReplicated()
             ? 1
-            : (double) (assignment.endPartition() - assignment.firstPartition()) / TimedCluster.SHUFFLE_PARTITION_COUNT;
+            : (double) (assignment.endPartition() - assignment.firstPartition())
+                / TimedCluster.SHUFFLE_PARTITION_COUNT;
     double byteCount = fraction * cluster.outputBytes.get(segment.id());
     if (!segment.isInline()) {
       TimedWorker source =
-          segment.holders().stream().map(cluster::getWorker).filter(holder -> holder.hasSegment(segment.id())).findFirst().orElse(null);
+          segment.holders().stream()
+              .map(cluster::getWorker)
+              .filter(holder -> holder.hasSegment(segment.id()))
+              .findFirst()
+              .orElse(null);
       if (source == null) {
         return false;
       }
       // With relays, a task asks its row, and its worker asks as many holders for that row.
       RelayRoute route = assignment.relayRoutes().get(getId().stageId() - 1);
-      boolean isRequest = sources.add(source) && (route == null || sources.size() <= 2 * route.relays().size());
+      boolean isRequest =
+          sources.add(source) && (route == null || sources.size() <= 2 * route.relays().size());
       double seconds =
-          (route == null ? 1 : 2) * byteCount * TimedWorker.SECONDS_PER_BYTE + (isRequest ? TimedWorker.SECONDS_PER_REQUEST : 0);
+          (route == null ? 1 : 2) * byteCount * TimedWorker.SECONDS_PER_BYTE
+              + (isRequest ? TimedWorker.SECONDS_PER_REQUEST : 0);
       query.requestCount += isRequest ? 1 : 0;
       source.addRequestTime(seconds);
       remainingSeconds += seconds;
@@ -161,7 +172,8 @@ final class TimedAttempt {
       return false;
     }
     int partitionCount = stage.message.stage().partitionCount();
-    double byteCount = partitionCount == 1 ? GROUP_BYTES : scannedRowCount * query.model.shuffleBytesPerRow();
+    double byteCount =
+        partitionCount == 1 ? GROUP_BYTES : scannedRowCount * query.model.shuffleBytesPerRow();
     SegmentId id = getId().getOutputSegmentId();
     cluster.outputBytes.put(id, byteCount);
     cluster.coveredRowCounts.put(id, coveredRowCount);
@@ -169,7 +181,10 @@ final class TimedAttempt {
     Arrays.fill(sizes, (long) Math.ceil(byteCount / partitionCount));
     double now = cluster.events.getSeconds();
     query.scannedRowCount += (long) scannedRowCount;
-    query.endTimesByStage.computeIfAbsent(getId().stageId(), _ -> new HashMap<>()).put(worker.identity.name(), now - query.submitTime);
+    query
+        .endTimesByStage
+        .computeIfAbsent(getId().stageId(), _ -> new HashMap<>())
+        .put(worker.identity.name(), now - query.submitTime);
     worker.sendReport(
         new WorkerMessage.TaskFinished(
             getId(),
@@ -178,7 +193,14 @@ final class TimedAttempt {
                 : SegmentRef.of(id, worker.storeOutput(getId(), byteCount)),
             PartitionSizes.summarizeSizes(sizes, sizes),
             WriteResult.combineResults(List.of()),
-            new TaskMetrics((long) scannedRowCount, 1, (long) byteCount, 0, (long) (1e9 * cpuSeconds), 0, (long) (1e9 * (now - startTime)))));
+            new TaskMetrics(
+                (long) scannedRowCount,
+                1,
+                (long) byteCount,
+                0,
+                (long) (1e9 * cpuSeconds),
+                0,
+                (long) (1e9 * (now - startTime)))));
     return true;
   }
 }

@@ -1,36 +1,38 @@
 package io.crossdock.scheduler.stage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.scan.SplitBlock;
+import io.crossdock.plan.scan.SplitSelection;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.CachePlacement;
+import io.crossdock.vector.WorkloadClass;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
-import io.crossdock.plan.BucketedCopy;
-import io.crossdock.storage.CachePlacement;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.protocol.derived.CopyReport;
-import io.crossdock.plan.DistributedPlan;
-import io.crossdock.plan.EvaluationContext;
-import io.crossdock.plan.table.FileId;
-import io.crossdock.plan.table.FileSplit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
-import io.crossdock.rpc.NodeAddress;
 import java.util.Optional;
-import io.crossdock.plan.PlanNode;
 import java.util.Random;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.exchange.SegmentId;
-import io.crossdock.exchange.SegmentRef;
 import java.util.Set;
-import io.crossdock.plan.Split;
-import io.crossdock.plan.scan.SplitBlock;
-import io.crossdock.plan.scan.SplitSelection;
-import io.crossdock.plan.Stage;
-import io.crossdock.vector.WorkloadClass;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Runs the real scheduler in simulated time, on {@link TimedWorker}s. One seed determines a run.
  * Every result is checked to cover each row of its scan once. See journal/timed-simulation.md.
@@ -53,7 +55,8 @@ final class TimedCluster {
 
   final Map<SegmentId, Double> outputBytes = new HashMap<>();
   final QueryScheduler scheduler =
-      new QueryScheduler(action -> events.scheduleAfter(0.0001, () -> runOnMaster(action)), events::getNanos);
+      new QueryScheduler(
+          action -> events.scheduleAfter(0.0001, () -> runOnMaster(action)), events::getNanos);
 
   /** If set, the master's messages are encoded, and its jobs' real CPU time is summed. */
   boolean measuresMaster;
@@ -89,7 +92,9 @@ final class TimedCluster {
       workers.add(new TimedWorker(this, workers.size(), coreCount));
       scheduler.onWorkerJoined(workers.getLast().identity);
     }
-    placement = CachePlacement.getSharedPlacement(workers.stream().map(worker -> worker.identity.name()).toList());
+    placement =
+        CachePlacement.getSharedPlacement(
+            workers.stream().map(worker -> worker.identity.name()).toList());
   }
 
   /**
@@ -104,7 +109,9 @@ final class TimedCluster {
       events.scheduleRepeatedly(
           0,
           random.nextDouble(3, 10),
-          () -> worker.stolenFraction = random.nextInt(40) == 0 ? random.nextDouble(0.2, 0.5) : usualFraction);
+          () ->
+              worker.stolenFraction =
+                  random.nextInt(40) == 0 ? random.nextDouble(0.2, 0.5) : usualFraction);
     }
   }
 
@@ -130,7 +137,8 @@ final class TimedCluster {
   boolean isStoredOn(Split split, TimedWorker worker) {
     FileSplit file = ((Split.File) split).file();
     CachePlacement.Owners owners = placement.findOwners(file.path(), file.startOffset());
-    return workers.get(owners.firstIndex()) == worker || workers.get(owners.secondIndex()) == worker;
+    return workers.get(owners.firstIndex()) == worker
+        || workers.get(owners.secondIndex()) == worker;
   }
 
   /** Selects consecutive splits, as a filter on the time does. */
@@ -142,8 +150,11 @@ final class TimedCluster {
     for (int index = first / SPLITS_PER_BLOCK; index * SPLITS_PER_BLOCK < first + count; index++) {
       int size = table.get(index).getSplits().size();
       BitSet indexes = new BitSet();
-      indexes.set(Math.max(0, first - index * SPLITS_PER_BLOCK), Math.min(size, first + count - index * SPLITS_PER_BLOCK));
-      selections.add(new SplitSelection(table.get(index), indexes.cardinality() == size ? null : indexes));
+      indexes.set(
+          Math.max(0, first - index * SPLITS_PER_BLOCK),
+          Math.min(size, first + count - index * SPLITS_PER_BLOCK));
+      selections.add(
+          new SplitSelection(table.get(index), indexes.cardinality() == size ? null : indexes));
     }
     return new ScanInput.SharedSplits(selections);
   }
@@ -153,14 +164,23 @@ final class TimedCluster {
     usesCopies = true;
     int count = workers.size();
     List<FileId> files =
-        table.stream().flatMap(block -> block.getSplits().stream())
-            .map(split -> FileIds.computeId(((Split.File) split).file())).distinct().toList();
+        table.stream()
+            .flatMap(block -> block.getSplits().stream())
+            .map(split -> FileIds.computeId(((Split.File) split).file()))
+            .distinct()
+            .toList();
     CopyPart part = new CopyPart("part", 0, List.of(), List.of(), null, count, files, Set.of(), 1);
     for (int index = 0; index < count; index++) {
       int previous = (index + count - 1) % count;
-      scheduler.getCopyInventory().applyReport(
-          workers.get(index),
-          new CopyReport(Map.of("part", Map.of(index, 1L, previous, 1L)), List.of(part), Set.of(previous), 0));
+      scheduler
+          .getCopyInventory()
+          .applyReport(
+              workers.get(index),
+              new CopyReport(
+                  Map.of("part", Map.of(index, 1L, previous, 1L)),
+                  List.of(part),
+                  Set.of(previous),
+                  0));
     }
   }
 
@@ -170,7 +190,14 @@ final class TimedCluster {
     int partitionCount = model.shuffleBytesPerRow() == 0 ? 1 : SHUFFLE_PARTITION_COUNT;
     if (usesCopies && model.tableFraction() == 1) {
       stages.add(
-          new Stage(0, ScriptedCluster.createScan(0), List.of(), workers.size(), false, null, false,
+          new Stage(
+              0,
+              ScriptedCluster.createScan(0),
+              List.of(),
+              workers.size(),
+              false,
+              null,
+              false,
               new BucketedCopy(workers.size(), List.of("part"), null)));
       addReader(stages, partitionCount);
     } else {
@@ -179,7 +206,13 @@ final class TimedCluster {
     if (partitionCount > 1) {
       addReader(stages, 1);
     }
-    stages.add(new Stage(stages.size(), new PlanNode.ExchangeRead(stages.size() - 1, List.of(), true), List.of(), 1, false));
+    stages.add(
+        new Stage(
+            stages.size(),
+            new PlanNode.ExchangeRead(stages.size() - 1, List.of(), true),
+            List.of(),
+            1,
+            false));
     String jobId = "query-" + queries.size();
     TimedQuery query = new TimedQuery(model, events.getSeconds(), input.estimateRowCount());
     queries.put(jobId, query);
@@ -188,10 +221,15 @@ final class TimedCluster {
     long startNanos = getCpuNanos();
     RunningJob job =
         scheduler.submitJob(
-            new JobSpec(jobId, WorkloadClass.INTERACTIVE, new JobPlan(plan, Map.of(0, input), Map.of(), 1, 0), null));
+            new JobSpec(
+                jobId,
+                WorkloadClass.INTERACTIVE,
+                new JobPlan(plan, Map.of(0, input), Map.of(), 1, 0),
+                null));
     CompletableFuture<Optional<SegmentRef>> output = job.requestNextOutput(false);
     masterCpuNanos += getCpuNanos() - startNanos;
-    output.whenComplete((_, _) -> events.scheduleAfter(0, () -> finishQuery(query, job, output.join().orElseThrow())));
+    output.whenComplete((_, _) ->
+        events.scheduleAfter(0, () -> finishQuery(query, job, output.join().orElseThrow())));
     return query;
   }
 
@@ -225,7 +263,9 @@ final class TimedCluster {
   List<TimedQuery> runMix(double queriesPerSecond, double durationSeconds) {
     Random arrivals = new Random(random.nextLong());
     List<TimedQuery> submitted = new ArrayList<>();
-    for (double time = 0; time < durationSeconds; time += arrivals.nextExponential() / queriesPerSecond) {
+    for (double time = 0;
+        time < durationSeconds;
+        time += arrivals.nextExponential() / queriesPerSecond) {
       QueryModel model = QueryModel.drawFromMix(arrivals);
       events.scheduleAfter(time, () -> submitted.add(submitQuery(model)));
     }

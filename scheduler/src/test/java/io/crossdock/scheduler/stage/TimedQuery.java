@@ -3,9 +3,10 @@ package io.crossdock.scheduler.stage;
 import io.crossdock.metastore.job.JobCounters;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The client of one simulated query, and what was measured of it. Times are in seconds. */
 final class TimedQuery {
   final QueryModel model;

@@ -1,14 +1,16 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.function.DoubleUnaryOperator;
-
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.function.DoubleUnaryOperator;
 import java.util.List;
 import java.util.TreeMap;
-/** Prints the figures of journal/timed-simulation.md. Not a test: run its main method with the names of the tables. */
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Prints the figures of journal/timed-simulation.md. Not a test: run its main method with the names
+ * of the tables.
+ */
 final class TimedSimulationReport {
   private static final List<Long> SEEDS = List.of(1L, 2L, 3L);
 
@@ -50,7 +52,13 @@ final class TimedSimulationReport {
     }
   }
 
-  private static void printMix(String name, int workerCount, int coreCount, long rowsPerCore, double queriesPerSecond, boolean usesCopies) {
+  private static void printMix(
+      String name,
+      int workerCount,
+      int coreCount,
+      long rowsPerCore,
+      double queriesPerSecond,
+      boolean usesCopies) {
     List<TimedQuery> queries = new ArrayList<>();
     double busyFraction = 0;
     for (long seed : SEEDS) {
@@ -62,7 +70,10 @@ final class TimedSimulationReport {
       queries.addAll(cluster.runMix(queriesPerSecond, 300 / queriesPerSecond));
       busyFraction +=
           cluster.workers.stream().mapToDouble(worker -> worker.busySeconds).sum()
-              / cluster.events.getSeconds() / workerCount / coreCount / SEEDS.size();
+              / cluster.events.getSeconds()
+              / workerCount
+              / coreCount
+              / SEEDS.size();
     }
     System.out.printf(
         "%s: p50 %.2f s, p95 %.2f s, p99 %.2f s, busy %.0f%%, %.0f requests per query%n",
@@ -73,7 +84,8 @@ final class TimedSimulationReport {
         100 * busyFraction,
         queries.stream().mapToLong(query -> query.requestCount).average().orElseThrow());
     queries.stream()
-        .collect(Collectors.groupingBy(query -> query.model.name(), TreeMap::new, Collectors.toList()))
+        .collect(
+            Collectors.groupingBy(query -> query.model.name(), TreeMap::new, Collectors.toList()))
         .forEach(TimedSimulationReport::printFirstStage);
   }
 
@@ -81,7 +93,11 @@ final class TimedSimulationReport {
     DoubleUnaryOperator medianEndTime =
         fraction ->
             TimedQuery.findQuantile(
-                queries.stream().map(query -> query.findEndTime(Collections.min(query.endTimesByStage.keySet()), fraction)), 0.5);
+                queries.stream()
+                    .map(query ->
+                        query.findEndTime(
+                            Collections.min(query.endTimesByStage.keySet()), fraction)),
+                0.5);
     System.out.printf(
         "  %-6s job %.2f s; first stage: 50%% %.2f, 90%% %.2f, last %.2f s%n",
         name,
@@ -91,7 +107,8 @@ final class TimedSimulationReport {
         medianEndTime.applyAsDouble(1));
   }
 
-  private static void printSlowWorkers(int workerCount, int coreCount, long rowsPerCore, int slowCount) {
+  private static void printSlowWorkers(
+      int workerCount, int coreCount, long rowsPerCore, int slowCount) {
     double[] latencies = new double[2];
     for (long seed : SEEDS) {
       for (int run = 0; run < latencies.length; run++) {
@@ -102,6 +119,13 @@ final class TimedSimulationReport {
     }
     System.out.printf(
         "%d x %d, %d rows per core: healthy %.3f s (limit %.3f); %d slow: %.3f s, %.2f times%n",
-        workerCount, coreCount, rowsPerCore, latencies[0], rowsPerCore * QueryModel.JOIN.nanosPerRow() / 1e9, slowCount, latencies[1], latencies[1] / latencies[0]);
+        workerCount,
+        coreCount,
+        rowsPerCore,
+        latencies[0],
+        rowsPerCore * QueryModel.JOIN.nanosPerRow() / 1e9,
+        slowCount,
+        latencies[1],
+        latencies[1] / latencies[0]);
   }
 }

@@ -1,24 +1,24 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.exchange.SegmentId;
 import io.crossdock.protocol.AttemptId;
-import java.nio.ByteBuffer;
 import io.crossdock.protocol.ClassUsage;
-import java.util.Comparator;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.rpc.EncodedMessage;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.WorkloadClass;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import io.crossdock.rpc.Lane;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.crossdock.protocol.MasterMessage;
-import io.crossdock.rpc.NodeAddress;
-import io.crossdock.exchange.SegmentId;
 import java.util.Set;
-import io.crossdock.protocol.TaskAssignment;
-import io.crossdock.protocol.WorkerMessage;
-import io.crossdock.vector.WorkloadClass;
-import io.crossdock.protocol.MasterMessage.StartStage;
 
 /**
  * A worker whose attempts take simulated time. Its cores serve streams first, then peers' requests,
@@ -62,7 +62,8 @@ final class TimedWorker extends StubWorker {
   TimedWorker(TimedCluster cluster, int number, int coreCount) {
     super(number, coreCount, (long) coreCount << 31);
     this.cluster = cluster;
-    cluster.events.scheduleRepeatedly(cluster.random.nextDouble(HEARTBEAT_SECONDS), HEARTBEAT_SECONDS, this::sendHeartbeat);
+    cluster.events.scheduleRepeatedly(
+        cluster.random.nextDouble(HEARTBEAT_SECONDS), HEARTBEAT_SECONDS, this::sendHeartbeat);
   }
 
   @Override
@@ -80,7 +81,9 @@ final class TimedWorker extends StubWorker {
 
   private void transmitMessage(int direction, Runnable delivery) {
     double now = cluster.events.getSeconds();
-    double delay = MIN_LINK_SECONDS + MEAN_JITTER_SECONDS * cluster.random.nextExponential() / (1 - stolenFraction);
+    double delay =
+        MIN_LINK_SECONDS
+            + MEAN_JITTER_SECONDS * cluster.random.nextExponential() / (1 - stolenFraction);
     arrivalTimes[direction] = Math.max(arrivalTimes[direction] + 1e-6, now + delay);
     cluster.events.scheduleAfter(
         arrivalTimes[direction] - now,
@@ -97,20 +100,34 @@ final class TimedWorker extends StubWorker {
     quantumSeconds += streamSeconds;
     ClassUsage usage =
         new ClassUsage(
-            Map.of(WorkloadClass.INTERACTIVE, (long) (1e9 * queryCpuSeconds), WorkloadClass.STREAM, (long) (1e9 * streamCpuSeconds)),
-            (long) (1e9 * quantumSeconds), Map.of(), Map.of(), Map.of(), Map.of());
-    sendReport(new WorkerMessage.Heartbeat(0, 0, 0, 1, usage, attempts.size(), false, List.of(), List.of(), 0));
+            Map.of(
+                WorkloadClass.INTERACTIVE,
+                (long) (1e9 * queryCpuSeconds),
+                WorkloadClass.STREAM,
+                (long) (1e9 * streamCpuSeconds)),
+            (long) (1e9 * quantumSeconds),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of());
+    sendReport(
+        new WorkerMessage.Heartbeat(
+            0, 0, 0, 1, usage, attempts.size(), false, List.of(), List.of(), 0));
   }
 
   private void handleMessage(MasterMessage message) {
     switch (message) {
-      case StartStage start -> stages.put(start.jobId() + "/" + start.stage().id(), new TimedAttempt.Deployment(start));
+      case StartStage start ->
+          stages.put(start.jobId() + "/" + start.stage().id(), new TimedAttempt.Deployment(start));
       case MasterMessage.AddCommits added ->
-          stages.get(added.jobId() + "/" + added.stageId()).addCommits(added.taskCount(), added.commits());
+          stages
+              .get(added.jobId() + "/" + added.stageId())
+              .addCommits(added.taskCount(), added.commits());
       case MasterMessage.StartTasks start -> {
         for (TaskAssignment task : start.tasks()) {
           AttemptId id = task.attempt();
-          attempts.put(id, new TimedAttempt(this, stages.get(id.jobId() + "/" + id.stageId()), task));
+          attempts.put(
+              id, new TimedAttempt(this, stages.get(id.jobId() + "/" + id.stageId()), task));
         }
       }
       case MasterMessage.CancelTask cancel -> attempts.remove(cancel.attempt());
@@ -165,7 +182,9 @@ final class TimedWorker extends StubWorker {
     List<TimedAttempt> runnable =
         attempts.values().stream()
             .filter(TimedAttempt::takeInput)
-            .sorted(Comparator.comparingDouble(attempt -> attainedSecondsByJob.getOrDefault(attempt.getId().jobId(), 0.0)))
+            .sorted(
+                Comparator.comparingDouble(
+                    attempt -> attainedSecondsByJob.getOrDefault(attempt.getId().jobId(), 0.0)))
             .toList();
     if (runnable.isEmpty() && requestSeconds == 0) {
       return;
@@ -185,13 +204,15 @@ final class TimedWorker extends StubWorker {
     }
     // Requests take idle cores, and then at most as much time as the attempts.
     double idleSeconds = Math.min(requestSeconds, duration * freeCount * speed);
-    double preemptedSeconds = Math.min(requestSeconds - idleSeconds, duration * (coreCount - freeCount) * speed);
+    double preemptedSeconds =
+        Math.min(requestSeconds - idleSeconds, duration * (coreCount - freeCount) * speed);
     requestSeconds = Math.max(0, requestSeconds - idleSeconds - preemptedSeconds);
     busySeconds += (idleSeconds + preemptedSeconds) / speed + duration * (coreCount - freeCount);
     double workSeconds = duration * speed;
     isInQuantum = true;
     cluster.events.scheduleAfter(
-        duration + preemptedSeconds / coreCount / speed, () -> finishQuantum(coreCounts, workSeconds));
+        duration + preemptedSeconds / coreCount / speed,
+        () -> finishQuantum(coreCounts, workSeconds));
   }
 
   private void finishQuantum(Map<TimedAttempt, Integer> coreCounts, double workSeconds) {

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.plan.scan.ScanInput;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -11,6 +10,7 @@ import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
