@@ -2,6 +2,7 @@ package io.crossdock.scheduler.stage;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.JobCounters;
@@ -46,13 +47,14 @@ final class JobMailbox implements RunningJob {
       JobSpec spec,
       RetryBudgets budgets,
       CopyInventory copyInventory,
+      Supplier<PlacementMap> placement,
       Executor executor,
       LongSupplier nanoClock,
       BiConsumer<JobMailbox, JobCoordinator> endListener) {
     this.executor = executor;
     this.nanoClock = nanoClock;
     this.endListener = endListener;
-    job = new JobCoordinator(spec, budgets, copyInventory, event -> postEvent(_ -> event.run()));
+    job = new JobCoordinator(spec, budgets, copyInventory, placement, event -> postEvent(_ -> event.run()));
   }
 
   JobSpec getSpec() {

@@ -73,14 +73,7 @@ final class TimedAttempt {
     query = cluster.queries.get(getId().jobId());
     startTime = cluster.events.getSeconds();
     assignment.splits().values().forEach(this::addSplits);
-    if (stage.message.copyExchanges().containsKey(getId().stageId() - 1)) {
-      int bucketCount = stage.message.copyExchanges().get(0).getCopy().bucketCount();
-      addRows(
-          (double) query.expectedRowCount
-              * (assignment.endPartition() - assignment.firstPartition())
-              / bucketCount);
-      readCount = stage.producerCount;
-    }
+    
   }
 
   AttemptId getId() {
@@ -97,19 +90,17 @@ final class TimedAttempt {
 
   private void addSplits(List<Split> splits) {
     for (Split split : splits) {
-      addRows(split.estimateRowCount());
+      double rowCount = (double) split.estimateRowCount();
+      scannedRowCount += rowCount;
+      coveredRowCount += rowCount;
+      remainingSeconds += rowCount * query.model.nanosPerRow() / 1e9;
       if (!cluster.isStoredOn(split, worker)) {
-        remainingSeconds +=
-            split.estimateRowCount() * STORED_BYTES_PER_ROW * TimedWorker.SECONDS_PER_BYTE;
+        remainingSeconds += rowCount * STORED_BYTES_PER_ROW * TimedWorker.SECONDS_PER_BYTE;
       }
     }
   }
 
-  private void addRows(double rowCount) {
-    scannedRowCount += rowCount;
-    coveredRowCount += rowCount;
-    remainingSeconds += rowCount * query.model.nanosPerRow() / 1e9;
-  }
+  
 
   /** Reads the new commits. Returns whether the attempt can use a core, if only to finish. */
   @SuppressWarnings("ReferenceEquality") // A repeated commit asks the reader to try again.

@@ -1,5 +1,8 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.plan.scan.PlacementMap;
+import io.crossdock.scheduler.placement.ShardAssigner;
+import io.crossdock.scheduler.placement.ShardHolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -66,13 +69,13 @@ final class TimedCluster {
   private final int coreCount;
   private final List<SplitBlock> table = new ArrayList<>();
   private int runningQueryCount;
-  private CachePlacement placement;
-  boolean usesCopies;
+  
 
   TimedCluster(long seed, int workerCount, int coreCount, long rowsPerCore, long rowsPerSplit) {
     random = new Random(seed);
     this.coreCount = coreCount;
     addWorkers(workerCount);
+    updatePlacement();
     List<Split> splits = new ArrayList<>();
     for (int index = 0; index < rowsPerCore * workerCount * coreCount / rowsPerSplit; index++) {
       int offset = index % SPLITS_PER_FILE;
@@ -92,9 +95,17 @@ final class TimedCluster {
       workers.add(new TimedWorker(this, workers.size(), coreCount));
       scheduler.onWorkerJoined(workers.getLast().identity);
     }
-    placement =
-        CachePlacement.getSharedPlacement(
-            workers.stream().map(worker -> worker.identity.name()).toList());
+    }
+
+  /** Publishes the map that the current workers have once all new replicas are filled. */
+  void updatePlacement() {
+    PlacementMap previous = scheduler.getPlacementMap();
+    List<ShardHolder> holders =
+        workers.stream()
+            .filter(worker -> worker.isAlive)
+            .map(worker -> new ShardHolder(worker.identity.name(), worker.identity.failureDomain(), coreCount, 0))
+            .toList();
+    scheduler.setPlacementMap(ShardAssigner.assignShards(previous, holders).withVersion(previous.version() + 1));
   }
 
   /**
@@ -135,10 +146,7 @@ final class TimedCluster {
   }
 
   boolean isStoredOn(Split split, TimedWorker worker) {
-    FileSplit file = ((Split.File) split).file();
-    CachePlacement.Owners owners = placement.findOwners(file.path(), file.startOffset());
-    return workers.get(owners.firstIndex()) == worker
-        || workers.get(owners.secondIndex()) == worker;
+    return scheduler.getPlacementMap().findReplica(split.getPlacementHash(), worker.identity.name()::equals) != null;
   }
 
   /** Selects consecutive splits, as a filter on the time does. */
@@ -159,52 +167,13 @@ final class TimedCluster {
     return new ScanInput.SharedSplits(selections);
   }
 
-  /** Gives each worker one bucket of a copy of the table, and its successor the replica. */
-  void addCopy() {
-    usesCopies = true;
-    int count = workers.size();
-    List<FileId> files =
-        table.stream()
-            .flatMap(block -> block.getSplits().stream())
-            .map(split -> FileIds.computeId(((Split.File) split).file()))
-            .distinct()
-            .toList();
-    CopyPart part = new CopyPart("part", 0, List.of(), List.of(), null, count, files, Set.of(), 1);
-    for (int index = 0; index < count; index++) {
-      int previous = (index + count - 1) % count;
-      scheduler
-          .getCopyInventory()
-          .applyReport(
-              workers.get(index),
-              new CopyReport(
-                  Map.of("part", Map.of(index, 1L, previous, 1L)),
-                  List.of(part),
-                  Set.of(previous),
-                  0));
-    }
-  }
-
   TimedQuery submitQuery(QueryModel model) {
     ScanInput input = selectSplits(model.tableFraction());
     List<Stage> stages = new ArrayList<>();
     int partitionCount = model.shuffleBytesPerRow() == 0 ? 1 : SHUFFLE_PARTITION_COUNT;
-    if (usesCopies && model.tableFraction() == 1) {
-      stages.add(
-          new Stage(
-              0,
-              ScriptedCluster.createScan(0),
-              List.of(),
-              workers.size(),
-              false,
-              null,
-              false,
-              new BucketedCopy(workers.size(), List.of("part"), null)));
-      addReader(stages, partitionCount);
-    } else {
-      stages.add(new Stage(0, ScriptedCluster.createScan(0), List.of(), partitionCount, false));
-    }
+    stages.add(new Stage(0, ScriptedCluster.createScan(0), List.of(), partitionCount, false));
     if (partitionCount > 1) {
-      addReader(stages, 1);
+      stages.add(new Stage(1, new PlanNode.ExchangeRead(0, List.of(), false), List.of(), 1, false));
     }
     stages.add(
         new Stage(
@@ -233,10 +202,7 @@ final class TimedCluster {
     return query;
   }
 
-  private static void addReader(List<Stage> stages, int partitionCount) {
-    PlanNode read = new PlanNode.ExchangeRead(stages.size() - 1, List.of(), false);
-    stages.add(new Stage(stages.size(), read, List.of(), partitionCount, false));
-  }
+  
 
   private void finishQuery(TimedQuery query, RunningJob job, SegmentRef result) {
     assertThat(Math.round(coveredRowCounts.get(result.id())))

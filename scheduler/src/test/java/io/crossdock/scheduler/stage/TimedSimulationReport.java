@@ -19,12 +19,12 @@ final class TimedSimulationReport {
   public static void main(String[] arguments) {
     for (String name : arguments) {
       switch (name) {
-        case "copies" -> printMix("200 x 1 with copies", 200, 1, 34_000_000, 1, true);
-        case "wide" -> printMix("200 x 1", 200, 1, 34_000_000, 1, false);
-        case "cluster" -> printMix("40 x 1", 40, 1, 170_000_000, 0.1, false);
-        case "thousand" -> printMix("1000 x 1", 1000, 1, 7_000_000, 2, false);
-        case "cores" -> printMix("200 x 32", 200, 32, 10_000_000, 1, false);
-        case "thousand-cores" -> printMix("1000 x 32", 1000, 32, 2_000_000, 1, false);
+        
+        case "wide" -> printMix("200 x 1", 200, 1, 34_000_000, 1);
+        case "cluster" -> printMix("40 x 1", 40, 1, 170_000_000, 0.1);
+        case "thousand" -> printMix("1000 x 1", 1000, 1, 7_000_000, 2);
+        case "cores" -> printMix("200 x 32", 200, 32, 10_000_000, 1);
+        case "thousand-cores" -> printMix("1000 x 32", 1000, 32, 2_000_000, 1);
         case "master" -> printMasterCosts();
         case "slow" -> {
           for (int slowCount : List.of(1, 25)) {
@@ -57,16 +57,13 @@ final class TimedSimulationReport {
       int workerCount,
       int coreCount,
       long rowsPerCore,
-      double queriesPerSecond,
-      boolean usesCopies) {
+      double queriesPerSecond) {
     List<TimedQuery> queries = new ArrayList<>();
     double busyFraction = 0;
     for (long seed : SEEDS) {
       TimedCluster cluster = new TimedCluster(seed, workerCount, coreCount, rowsPerCore, 1 << 20);
       cluster.useSharedMachines();
-      if (usesCopies) {
-        cluster.addCopy();
-      }
+      
       queries.addAll(cluster.runMix(queriesPerSecond, 300 / queriesPerSecond));
       busyFraction +=
           cluster.workers.stream().mapToDouble(worker -> worker.busySeconds).sum()
