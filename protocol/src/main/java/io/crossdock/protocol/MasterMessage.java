@@ -96,6 +96,28 @@ public sealed interface MasterMessage {
   /** Starts attempts. The worker queues those that exceed its task slots for their class. */
   record StartTasks(List<TaskAssignment> tasks) implements MasterMessage {}
 
+  /** Answers a {@link WorkerMessage.ClaimShards}. */
+  record GrantShards(AttemptId attempt, ShardGrant grant) implements MasterMessage {}
+
+  /**
+   * Changes the split blocks that the worker keeps for this connection. The master tracks them, so
+   * a scan needs no request for a missing block.
+   */
+  record UpdateSplitCache(long[] evictedBlockIds, List<BlockPart> addedParts) implements MasterMessage {}
+
+  /** The splits of a block that are in the worker's shards, and their indexes in the block. */
+  record BlockPart(long blockId, List<Split> splits, int[] indexes) {}
+
+  /**
+   * Follows {@link StartStage}, and names the input of the stage's divided scan. The worker has a
+   * part of each block in its cache.
+   *
+   * @param selections by index in {@code blockIds}, the selected splits of the blocks that are not
+   *     read whole, as in {@link java.util.BitSet#toLongArray}
+   */
+  record AttachSplits(String jobId, long epoch, int stageId, long[] blockIds, Map<Integer, long[]> selections)
+      implements MasterMessage {}
+
   /** Stops an attempt and deletes its output, also if it has finished. No report follows. */
   record CancelTask(AttemptId attempt) implements MasterMessage {}
 

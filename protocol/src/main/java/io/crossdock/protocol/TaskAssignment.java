@@ -1,5 +1,6 @@
 package io.crossdock.protocol;
 
+import org.jspecify.annotations.Nullable;
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.plan.Split;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.Objects;
  * @param inputBytes an estimate of the size of its partitions, or 0
  * @param rangeSplits the splits of each of several key ranges, in place of {@code splits}; or empty
  * @param relayRoutes by input stage id; an input without one is read from its holders
+ * @param firstGrant if not null, the attempt reads this and later grants, in place of {@code
+ *     splits} and the partitions
  */
 public record TaskAssignment(
     AttemptId attempt,
@@ -30,11 +33,8 @@ public record TaskAssignment(
     int driverCount,
     long inputBytes,
     List<Map<Integer, List<Split>>> rangeSplits,
-    Map<Integer, RelayRoute> relayRoutes) {
-  public TaskAssignment {
-    // A master of an earlier version sends none.
-    relayRoutes = Objects.requireNonNullElse(relayRoutes, Map.of());
-  }
+    Map<Integer, RelayRoute> relayRoutes,
+    @Nullable ShardGrant firstGrant) {
 
   /** Creates the assignment of an attempt that has one driver and is not isolated. */
   public TaskAssignment(
@@ -49,11 +49,7 @@ public record TaskAssignment(
         firstPartition,
         endPartition,
         producerRanges,
-        false,
-        1,
-        0,
-        List.of(),
-        Map.of());
+        false, 1);
   }
 
   /** Creates an assignment of at most one key range, whose input has an unknown size. */
@@ -72,10 +68,7 @@ public record TaskAssignment(
         endPartition,
         producerRanges,
         isIsolated,
-        driverCount,
-        0,
-        List.of(),
-        Map.of());
+        driverCount, 0, List.of(), Map.of(), null);
   }
 
   /** Returns the splits of one of the attempt's key ranges, by scan id. */

@@ -42,6 +42,9 @@ public sealed interface WorkerMessage {
     }
   }
 
+  /** Asks for a {@link MasterMessage.GrantShards}, before the attempt runs out of input. */
+  record ClaimShards(AttemptId attempt) implements WorkerMessage {}
+
   /** Answers a {@link MasterMessage.Probe}. */
   record ProbeReply() implements WorkerMessage {}
 

@@ -1,5 +1,9 @@
 package io.crossdock.worker;
 
+import io.crossdock.protocol.AttemptId;
+import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.execution.join.SharedJoinBuilds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.protocol.MasterMessage.StartStage;
@@ -22,24 +26,31 @@ final class DeployedStage {
   /** Has the settings that all deployments share. */
   final StartStage message;
 
-  private final Consumer<InputLost> reportSender;
+  private final Consumer<WorkerMessage> reportSender;
+
+  /** The splits of the divided scan that are in this worker's shards. */
+  volatile @Nullable ScanInput attachedSplits;
 
   /** Replaced when the coordinator deploys the stage again. */
   private volatile StageCommits commits;
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  DeployedStage(StartStage message, MemoryPool memoryPool, Consumer<InputLost> reportSender) {
+  DeployedStage(StartStage message, MemoryPool memoryPool, Consumer<WorkerMessage> reportSender) {
     this.message = message;
     this.reportSender = reportSender;
-    commits = new StageCommits(message, reportSender);
+    commits = new StageCommits(message, reportSender::accept);
     root = message.stage().root();
     MemoryClass memoryClass = MemoryClass.of(message.workloadClass());
     joinBuilds = new SharedJoinBuilds(() -> memoryPool.createReservation(memoryClass));
   }
 
   void replaceDeployment(StartStage deployment) {
-    commits = new StageCommits(deployment, reportSender);
+    commits = new StageCommits(deployment, reportSender::accept);
+  }
+
+  void sendClaim(AttemptId attempt) {
+    reportSender.accept(new WorkerMessage.ClaimShards(attempt));
   }
 
   StageCommits getCommits() {

@@ -46,7 +46,7 @@ final class SharedTaskState implements AutoCloseable {
     message = commits.getDeployment();
     this.assignment = assignment;
     this.context = context;
-    morsels = new TaskMorsels(worker.connectors(), stage.root, message, assignment, maxDriverCount);
+    morsels = new TaskMorsels(worker.connectors(), stage, message, assignment, maxDriverCount);
     inputs =
         new ShuffleInputs(worker.segmentStore().getClient(), commits, assignment, morsels, context);
     drivers = morsels.createDriverGroup();

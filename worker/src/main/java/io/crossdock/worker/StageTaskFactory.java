@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import java.util.function.Function;
 import io.crossdock.execution.join.CachedJoinBuild;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.ColumnLayout;
@@ -80,35 +81,27 @@ final class StageTaskFactory implements TaskOperatorFactory {
     }
     SourceOperator source =
         task.morsels.isPartitionRoot(node)
-            ? repeatForPartitions(sourceFactory)
+            ? task.morsels.repeatForPartitions(
+                driverIndex,
+                next -> {
+                  partitions = next;
+                  return sourceFactory.get();
+                })
             : sourceFactory.get();
     return node == task.stage.root && task.morsels.getDriverCount() > 1
         ? task.merger.mergeOutput(source)
         : source;
   }
 
-  private SourceOperator repeatForPartitions(Supplier<SourceOperator> sourceFactory) {
-    return new SequentialSource() {
-      @Override
-      protected @Nullable SourceOperator createNextSource() {
-        PartitionRange next = task.morsels.pollPartitions(driverIndex);
-        if (next == null) {
-          return null;
-        }
-        partitions = next;
-        return sourceFactory.get();
-      }
-    };
-  }
-
-  private MorselSource openMorsels(PlanNode.TableScan scan) {
+  /** Returns the rows that {@code scanFactory} produces from this driver's input of {@code scan}. */
+  private SourceOperator scanMorsels(PlanNode.TableScan scan, Function<MorselSource, SourceOperator> scanFactory) {
     if (scan.isReplicated()) {
-      return MorselSource.ofSplits(stage.replicatedSplits().getOrDefault(scan.scanId(), List.of()));
+      return scanFactory.apply(MorselSource.ofSplits(stage.replicatedSplits().getOrDefault(scan.scanId(), List.of())));
     }
     if (fragmentMorsels != null) {
-      return fragmentMorsels.getOrDefault(scan.scanId(), MorselSource.ofSplits(List.of()));
+      return scanFactory.apply(fragmentMorsels.getOrDefault(scan.scanId(), MorselSource.ofSplits(List.of())));
     }
-    MorselSource shared = task.morsels.findScanMorsels(scan.scanId(), driverIndex);
+    SourceOperator shared = task.morsels.tryScanMorsels(scan.scanId(), driverIndex, scanFactory);
     if (shared != null) {
       return shared;
     }
@@ -116,7 +109,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
         stage.stage().ranges() == null
             ? assignment.splits()
             : assignment.getRangeSplits(partitions.first());
-    return MorselSource.ofSplits(splits.getOrDefault(scan.scanId(), List.of()));
+    return scanFactory.apply(MorselSource.ofSplits(splits.getOrDefault(scan.scanId(), List.of())));
   }
 
   @Override
@@ -128,7 +121,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
             : ranges.restrictScan(scan, partitions.first());
     return exchanges.removeCopiedRows(
         new CountingSource(
-            worker.connectors().createScan(restricted, openMorsels(scan), runtimeFilters, context),
+            scanMorsels(scan, morsels -> worker.connectors().createScan(restricted, morsels, runtimeFilters, context)),
             inputRowCount));
   }
 
@@ -158,7 +151,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
         .connectors()
         .getParquetConnector()
         .tryReuseAggregates(
-            node, stage.replicatedSplits(), this::openMorsels, fragmentFactory, context);
+            node, stage.replicatedSplits(), this::scanMorsels, fragmentFactory, context);
   }
 
   @Override

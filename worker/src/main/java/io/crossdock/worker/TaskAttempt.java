@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import io.crossdock.plan.PlanNode;
+import io.crossdock.protocol.ShardGrant;
 import com.google.common.collect.Streams;
 import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentId;
@@ -89,6 +91,11 @@ final class TaskAttempt {
     return submitted;
   }
 
+  /** Requires that the attempt has sent a claim. */
+  void addGrant(ShardGrant grant) {
+    Objects.requireNonNull(state).morsels.addGrant(grant);
+  }
+
   private synchronized SharedTaskState openState() {
     SharedTaskState opened = state;
     if (opened == null) {
@@ -170,7 +177,7 @@ final class TaskAttempt {
     TaskMetrics metrics = getMetrics();
     String prefix = getWorkloadClass().name().toLowerCase(Locale.ROOT);
     Counter.forName(prefix + "_task_count").add(1);
-    Counter.forName(prefix + (assignment.splits().isEmpty() ? "_shuffle_wait_us" : "_scan_wait_us"))
+    Counter.forName(prefix + (stage.message.stage().getScans().stream().allMatch(PlanNode.TableScan::isReplicated) ? "_shuffle_wait_us" : "_scan_wait_us"))
         .add(metrics.blockedNanos() / drivers.size() / 1000);
     Counter.forName(prefix + "_cpu_wait_us")
         .add(

@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.scheduler.TaskGroup;
@@ -63,6 +65,7 @@ final class TaskManager {
   private final SegmentStore store;
   private final TaskQueue<TaskAttempt> queue;
   private final Map<String, Job> jobs = new HashMap<>();
+  private final Map<Connection, SplitCache> splitCaches = new HashMap<>();
   private int memoryShortageCheckCount;
 
   TaskManager(WorkerContext worker) {
@@ -127,6 +130,31 @@ final class TaskManager {
             new DeployedStage(
                 message, worker.memoryPool(), report -> master.send(Lane.CONTROL, report)));
       }
+    }
+  }
+
+  synchronized void updateSplitCache(MasterMessage.UpdateSplitCache update, Connection master) {
+    if (!master.isClosed()) {
+      splitCaches.computeIfAbsent(master, _ -> new SplitCache()).applyUpdate(update);
+    }
+  }
+
+  synchronized void attachSplits(MasterMessage.AttachSplits message, Connection master) {
+    Job job = jobs.get(message.jobId());
+    DeployedStage stage = job == null || job.epoch != message.epoch() ? null : job.stages.get(message.stageId());
+    if (stage != null) {
+      stage.attachedSplits = splitCaches.getOrDefault(master, new SplitCache()).findInput(message);
+    }
+  }
+
+  void addGrant(AttemptId id, ShardGrant grant) {
+    TaskAttempt attempt;
+    synchronized (this) {
+      Job job = jobs.get(id.jobId());
+      attempt = job == null ? null : job.liveAttempts.get(id);
+    }
+    if (attempt != null) {
+      attempt.addGrant(grant);
     }
   }
 
@@ -360,6 +388,7 @@ final class TaskManager {
    * outputs.
    */
   synchronized void removeMaster(Connection master) {
+    splitCaches.remove(master);
     Map.copyOf(jobs)
         .forEach((jobId, job) -> {
           if (job.master == master && job.isDurable) {

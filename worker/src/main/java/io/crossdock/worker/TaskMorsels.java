@@ -1,5 +1,13 @@
 package io.crossdock.worker;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.Function;
+import io.crossdock.execution.operator.SequentialSource;
+import io.crossdock.protocol.ShardGrant;
+import io.crossdock.plan.scan.ShardSet;
+import io.crossdock.execution.operator.SourceOperator;
+import static java.util.Objects.requireNonNull;
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.execution.operator.DriverGroup;
 import io.crossdock.execution.operator.MorselQueue;
@@ -46,12 +54,30 @@ final class TaskMorsels {
   private final MorselQueue<PartitionRange> partitionQueue;
   private final @Nullable PlanNode partitionRoot;
 
-  TaskMorsels(
-      Connectors connectors,
-      PlanNode root,
-      StartStage message,
-      TaskAssignment assignment,
-      int maxDriverCount) {
+  /** At most one is set, for an attempt that claims shards. */
+  private final @Nullable ClaimedMorsels<ScanMorsel> claimedSplits;
+
+  private final @Nullable ClaimedMorsels<PartitionRange> claimedPartitions;
+
+  TaskMorsels(Connectors connectors, DeployedStage stage, StartStage message, TaskAssignment assignment, int maxDriverCount) {
+    PlanNode root = stage.root;
+    ShardGrant grant = assignment.firstGrant();
+    PlanNode.TableScan dividedScan =
+        grant == null ? null : message.stage().getScans().stream().filter(scan -> !scan.isReplicated()).findAny().orElse(null);
+    Runnable claimSender = () -> stage.sendClaim(assignment.attempt());
+    claimedSplits =
+        grant == null || dividedScan == null
+            ? null
+            : new ClaimedMorsels<>(
+                grant,
+                next -> connectors.listMorsels(dividedScan.source(), listSplits(stage, next)),
+                TaskMorsels::getWeight,
+                maxDriverCount,
+                claimSender);
+    claimedPartitions =
+        grant == null || dividedScan != null
+            ? null
+            : new ClaimedMorsels<>(grant, next -> listPartitions(assignment, next), _ -> 1, maxDriverCount, claimSender);
     // A written file has adjacent rows of its source, which keeps its bounds narrow.
     allowsStealing = !(root instanceof PlanNode.TableWrite);
     Map<Integer, List<ScanMorsel>> morselsByScanId = new HashMap<>();
@@ -65,11 +91,10 @@ final class TaskMorsels {
     }
     holderCount = countHolders(message, assignment);
     // A morsel must fit one core's memory, also if fewer drivers run than were assigned.
-    partitions =
-        dividePartitions(message, assignment, Math.max(maxDriverCount, assignment.driverCount()));
+    partitions = claimedPartitions != null ? List.of() : dividePartitions(message, assignment, Math.max(maxDriverCount, assignment.driverCount()));
     int morselCount =
         Math.max(partitions.size(), morselsByScanId.values().stream().mapToInt(List::size).sum());
-    driverCount = Math.min(maxDriverCount, morselCount);
+    driverCount = grant != null ? maxDriverCount : Math.min(maxDriverCount, morselCount);
     morselsByScanId.forEach((scanId, morsels) ->
         queuesByScanId.put(
             scanId,
@@ -78,6 +103,29 @@ final class TaskMorsels {
         new MorselQueue<>(
             partitions, range -> range.end() - range.first(), driverCount, allowsStealing);
     partitionRoot = partitions.size() == 1 ? null : findPartitionRoot(root);
+  }
+
+  private static List<Split> listSplits(DeployedStage stage, ShardGrant grant) {
+    List<Split> splits = new ArrayList<>(grant.splits());
+    if (grant.shards().length > 0) {
+      splits.addAll(
+          requireNonNull(stage.attachedSplits, "the stage has no attached splits")
+              .listSplits(ShardSet.of(grant.shardCount(), Arrays.stream(grant.shards()))));
+    }
+    return splits;
+  }
+
+  /** The assignment of such an attempt has all partitions of the stage's inputs. */
+  private static List<PartitionRange> listPartitions(TaskAssignment assignment, ShardGrant grant) {
+    int partitionsPerShard = assignment.endPartition() / grant.shardCount();
+    return Arrays.stream(grant.shards())
+        .flatMap(shard -> IntStream.range(shard * partitionsPerShard, (shard + 1) * partitionsPerShard))
+        .mapToObj(partition -> new PartitionRange(partition, partition + 1))
+        .toList();
+  }
+
+  void addGrant(ShardGrant grant) {
+    requireNonNull(claimedSplits != null ? claimedSplits : claimedPartitions).addGrant(grant);
   }
 
   private static int countHolders(StartStage message, TaskAssignment assignment) {
@@ -165,19 +213,35 @@ final class TaskMorsels {
     return new DriverGroup(driverCount, !allowsStealing);
   }
 
-  /** Returns null unless the drivers share the splits of the scan. */
-  @Nullable MorselSource findScanMorsels(int scanId, int driverIndex) {
+  /** Returns null unless the drivers share the splits of the scan, which is not replicated. */
+  @Nullable SourceOperator tryScanMorsels(
+      int scanId, int driverIndex, Function<MorselSource, SourceOperator> scanFactory) {
+    if (claimedSplits != null) {
+      return claimedSplits.repeatSource(driverIndex, poller -> scanFactory.apply(poller::pollMorsel));
+    }
     MorselQueue<ScanMorsel> queue = queuesByScanId.get(scanId);
     return queue == null
         ? null
-        : (heldCount, isWaiting) -> queue.pollMorsel(driverIndex, heldCount, isWaiting);
+        : scanFactory.apply((heldCount, isWaiting) -> queue.pollMorsel(driverIndex, heldCount, isWaiting));
   }
 
   boolean isPartitionRoot(PlanNode node) {
     return node == partitionRoot;
   }
 
-  @Nullable PartitionRange pollPartitions(int driverIndex) {
-    return partitionQueue.pollMorsel(driverIndex, 0, false);
+  /** Returns the rows of a source from {@code sourceFactory} for each morsel that the driver takes. */
+  SourceOperator repeatForPartitions(int driverIndex, Function<PartitionRange, SourceOperator> sourceFactory) {
+    Function<ClaimedMorsels.Poller<PartitionRange>, SourceOperator> sequenceFactory =
+        poller ->
+            new SequentialSource() {
+              @Override
+              protected @Nullable SourceOperator createNextSource() {
+                PartitionRange next = poller.pollMorsel(0, false);
+                return next == null ? null : sourceFactory.apply(next);
+              }
+            };
+    return claimedPartitions != null
+        ? claimedPartitions.repeatSource(driverIndex, sequenceFactory)
+        : sequenceFactory.apply((_, _) -> partitionQueue.pollMorsel(driverIndex, 0, false));
   }
 }

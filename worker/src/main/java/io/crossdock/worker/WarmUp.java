@@ -160,7 +160,7 @@ final class WarmUp {
             copyRecord(deployment, StartStage.class),
             worker.memoryPool(),
             report -> {
-              throw new SegmentLostException(report.segment().id(), report.message());
+              throw new IllegalStateException("a warm-up task has sent " + report);
             });
     try {
       TaskAttempt attempt =

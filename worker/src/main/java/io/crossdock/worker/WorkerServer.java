@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.placement.ShardReport;
 import io.crossdock.protocol.placement.UpdateMap;
 import com.google.common.base.Ticker;
@@ -315,6 +316,9 @@ public final class WorkerServer implements AutoCloseable {
       case StartStage stage -> tasks.startStage(stage, master);
       case MasterMessage.AddCommits commits -> tasks.addCommits(commits);
       case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
+      case MasterMessage.GrantShards(AttemptId attempt, ShardGrant grant) -> tasks.addGrant(attempt, grant);
+      case MasterMessage.UpdateSplitCache update -> tasks.updateSplitCache(update, master);
+      case MasterMessage.AttachSplits splits -> tasks.attachSplits(splits, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);
       case FinishStage(String jobId, long epoch, int stageId) ->
           tasks.finishStage(jobId, epoch, stageId);

@@ -248,7 +248,7 @@ class WorkerServerTest {
             1,
             inputMegabytes << 20,
             List.of(),
-            Map.of());
+            Map.of(), null);
     consumer.send(Lane.CONTROL, new StartTasks(List.of(task)));
 
     assertThat(master.takeReport(TaskFinished.class).metrics().outputRowCount()).isEqualTo(10_000);

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import java.util.function.BiFunction;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.Connector;
 import io.crossdock.connectors.cache.BlobCache;
@@ -131,7 +132,7 @@ public final class ParquetConnector implements Connector {
   public @Nullable SourceOperator tryReuseAggregates(
       PlanNode.Aggregate node,
       Map<Integer, List<Split>> replicatedSplits,
-      Function<PlanNode.TableScan, MorselSource> morselFactory,
+      BiFunction<PlanNode.TableScan, Function<MorselSource, SourceOperator>, SourceOperator> morselScanner,
       FragmentFactory fragmentFactory,
       OperatorContext context) {
     EvaluationContext evaluation = context.getEvaluationContext();
@@ -151,14 +152,11 @@ public final class ParquetConnector implements Connector {
               fragment, fragment.findFixedConjuncts(), context.getJobId());
       isWorthwhile |= template.isRepeatedBy(context.getJobId()) && !template.hasManyGroups();
       sources.add(() ->
-          new AggregateReuseSource(
-              fragment,
-              template,
-              morselFactory.apply(fragment.scan()),
-              fragmentFactory,
-              aggregateCache,
-              new ConjunctProver(fragment, cache),
-              context));
+          morselScanner.apply(
+              fragment.scan(),
+              morsels ->
+                  new AggregateReuseSource(
+                      fragment, template, morsels, fragmentFactory, aggregateCache, new ConjunctProver(fragment, cache), context)));
     }
     return isWorthwhile ? SequentialSource.concatenate(sources) : null;
   }

@@ -1,5 +1,6 @@
 package io.crossdock.plan.scan;
 
+import java.util.stream.IntStream;
 import com.google.common.math.LongMath;
 import io.crossdock.plan.Split;
 import java.util.Arrays;
@@ -44,6 +45,17 @@ public final class SplitBlock {
 
   public long getRowCount(int splitIndex) {
     return rowCounts[splitIndex];
+  }
+
+  /** Returns the indexes of the splits in {@code shards}. */
+  public int[] findIndexes(ShardSet shards) {
+    IntStream.Builder indexes = IntStream.builder();
+    for (int index = 0; index < placementHashes.length; index++) {
+      if (shards.containsHash(placementHashes[index])) {
+        indexes.add(index);
+      }
+    }
+    return indexes.build().toArray();
   }
 
   long getTotalRowCount() {

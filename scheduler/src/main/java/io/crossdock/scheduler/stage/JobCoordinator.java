@@ -217,6 +217,20 @@ final class JobCoordinator {
     return statistics.summarizeStages(failure);
   }
 
+  /** Precedes each batch of events. */
+  void advanceTime(long nowNanos) {
+    statistics.recordElapsedTime(nowNanos);
+    workers.setNanos(nowNanos);
+  }
+
+  void handleClaim(AttemptId attempt, WorkerSlots sender) {
+    Task task = findRunningTask(attempt, sender);
+    if (task != null) {
+      StageClaims claims = requireNonNull(stages.get(attempt.stageId()).claims);
+      sender.sendMessage(new MasterMessage.GrantShards(attempt, claims.grantShards(task, sender)));
+    }
+  }
+
   void handleTaskFinished(TaskFinished report, WorkerSlots sender) {
     Task task = findRunningTask(report.attempt(), sender);
     if (task == null) {
@@ -226,11 +240,15 @@ final class JobCoordinator {
     if (oldest.worker() != sender && oldest.isStalled()) {
       workers.excludeWorker(oldest.worker());
     }
-    statistics.recordFinishedAttempt(report.attempt(), report.metrics(), sender.getWorker().name());
+    
     StageRun stage = stages.get(report.attempt().stageId());
     int endTaskIndex = stage.getEndTaskIndex();
     boolean hadIsolatedTasks = stage.hasIsolatedTasks();
-    stage.commitAttempt(task, requireNonNull(task.findAttemptOn(sender)), report);
+    for (LateTasks.Finished committed : stage.finishAttempt(task, requireNonNull(task.findAttemptOn(sender)), report)) {
+      statistics.recordFinishedAttempt(
+          committed.report().attempt(), committed.report().metrics(), committed.worker().getWorker().name());
+    }
+    stage.lateTasks.recordProgress(statistics.getElapsedNanos(stage));
     if (hadIsolatedTasks || stage.getEndTaskIndex() != endTaskIndex) {
       dispatcher.requestDispatch();
     }
@@ -372,7 +390,7 @@ final class JobCoordinator {
    */
   void handleHeapExhausted(AttemptId attempt, boolean wasIsolated, WorkerSlots sender) {
     Task task = findTask(attempt);
-    if (task == null || task.committed != null) {
+    if (task == null || task.committed != null || task.isParked) {
       return;
     }
     if (wasIsolated) {
@@ -398,6 +416,11 @@ final class JobCoordinator {
     result.handleTick();
     dispatcher.handleTick();
     for (StageRun stage : stages) {
+      if (stage.isNeeded
+          && stage.hasCompleteInputs()
+          && stage.lateTasks.repeatLateTasks(statistics.getElapsedNanos(stage), budgets, workers.getLiveWorkers().size())) {
+        dispatcher.requestDispatch();
+      }
       if (stage.copyInputs != null
           && (stage.copyInputs.moveOrphanedTasks() || stage.copyInputs.moveTasksToIdleHolders())) {
         dispatcher.requestDispatch();
@@ -413,11 +436,14 @@ final class JobCoordinator {
 
   void handleSegmentReplicated(SegmentReplicated report) {
     Task task = findTask(report.attempt());
-    if (task != null
-        && task.committed != null
-        && task.committed.attempt().equals(report.attempt())
-        && workers.findWorker(report.holder()) != null) {
-      stages.get(report.attempt().stageId()).addHolder(task, report.holder());
+    if (task == null || workers.findWorker(report.holder()) == null) {
+      return;
+    }
+    StageRun stage = stages.get(report.attempt().stageId());
+    if (task.committed == null) {
+      stage.lateTasks.addReplicaHolder(task, report.attempt(), report.holder());
+    } else if (task.committed.attempt().equals(report.attempt())) {
+      stage.addHolder(task, report.holder());
     }
   }
 

@@ -116,7 +116,7 @@ final class JobMailbox implements RunningJob {
 
   private void applyEvents() {
     while (!events.isEmpty() && !job.isEnded()) {
-      job.getStatistics().recordElapsedTime(nanoClock.getAsLong());
+      job.advanceTime(nanoClock.getAsLong());
       try {
         for (int i = 0; i < MAX_EVENTS_PER_UPDATE && !events.isEmpty() && !job.isEnded(); i++) {
           events.remove().accept(job);

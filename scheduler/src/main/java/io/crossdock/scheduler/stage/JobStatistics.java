@@ -104,6 +104,10 @@ final class JobStatistics {
     lastEventNanos = nowNanos;
   }
 
+  long getElapsedNanos(StageRun stage) {
+    return stageElapsedNanos[stage.stage.id()];
+  }
+
   JobCounters getCounters() {
     return new JobCounters(
         stages.stream().mapToLong(StageRun::countReportedTasks).sum(),
@@ -165,6 +169,6 @@ final class JobStatistics {
   }
 
   private static long countFinishedTasks(StageRun stage) {
-    return stage.isNeeded ? stage.getCommittedCount() : stage.countReportedTasks();
+    return stage.isNeeded ? stage.getCommittedCount() - stage.countVoidTasks() : stage.countReportedTasks();
   }
 }

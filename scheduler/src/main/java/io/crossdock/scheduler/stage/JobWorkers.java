@@ -19,6 +19,7 @@ final class JobWorkers {
   private final Set<WorkerSlots> freedWorkers = new LinkedHashSet<>();
   private Map<NodeAddress, WorkerSlots> liveWorkers = Map.of();
   private int rerunDriverCount;
+  private long nowNanos;
 
   JobWorkers(JobSpec job, RetryBudgets budgets, Supplier<PlacementMap> placement) {
     this.job = job;
@@ -29,6 +30,15 @@ final class JobWorkers {
   /** Returns the latest version, which can name workers that are not live. */
   PlacementMap getPlacementMap() {
     return placement.get();
+  }
+
+  /** Returns the time of the current event. */
+  long getNanos() {
+    return nowNanos;
+  }
+
+  void setNanos(long nanos) {
+    nowNanos = nanos;
   }
 
   void setLiveWorkers(Map<NodeAddress, WorkerSlots> workers) {

@@ -90,7 +90,17 @@ final class LayoutChooser {
             >= sizer.getCoreCount();
   }
 
+  /** Returns the fixed tasks. It also gives the stage its claims, if it should have them. */
   StageLayout chooseLayout() {
+    if (StageClaims.isClaimedScan(job, run, workerCount)) {
+      List<StageLayout.TaskInput> samples =
+          run.rowLimit != null && run.rowLimit.startsInWaves()
+              ? sizer.createSampleTasks(job.plan(), run.dividedScanIds.getFirst(), run.rowLimit)
+              : List.of();
+      run.claims =
+          StageClaims.ofScan(job, run, workers, samples.stream().map(task -> task.splits().getFirst().splitIndex()).toList());
+      return new StageLayout(samples);
+    }
     RangePartitioning ranges = run.stage.ranges();
     if (ranges != null) {
       return sizer.divideRanges(job.plan(), ranges, run.dividedScanIds);

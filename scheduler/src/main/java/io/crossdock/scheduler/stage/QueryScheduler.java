@@ -275,6 +275,7 @@ public final class QueryScheduler implements Membership.Listener {
     switch (message) {
       case TaskFinished report ->
           postReport(report.attempt(), job -> job.handleTaskFinished(report, worker));
+      case WorkerMessage.ClaimShards(AttemptId attempt) -> postReport(attempt, job -> job.handleClaim(attempt, worker));
       case TaskFailed report ->
           postReport(report.attempt(), job -> job.handleTaskFailed(report, worker));
       case InputLost report ->

@@ -71,9 +71,14 @@ final class RelayPlan {
     long maxTaskBytes =
         grid.stream().mapToLong(worker -> worker.getWorker().memoryBytes()).min().orElseThrow()
             / MEMORY_DIVISOR;
-    long driverCount = run.tasks.stream().mapToLong(task -> task.input.driverCount()).sum();
+    long driverCount = run.estimateDriverCount();
+    int taskCount = run.estimateTaskCount();
     Map<PlanNode.ExchangeRead, Long> taskBytesByRead = new HashMap<>();
     for (PlanNode.ExchangeRead read : run.reads) {
+      if (run.claims != null && !read.isReplicated()) {
+        // A band needs tasks with fixed, adjacent partitions.
+        continue;
+      }
       StageRun input = run.getInput(read.stageId());
       long holderCount =
           Math.min(
@@ -82,11 +87,11 @@ final class RelayPlan {
                   .filter(task -> task.committed == null || task.hasStoredOutput())
                   .count());
       long inputBytes = input.getOutputSizes().getMeanTaskBytes() * input.tasks.size();
-      long taskBytes = read.isReplicated() ? inputBytes : inputBytes / run.tasks.size();
-      boolean isBroadcast = read.isReplicated() && run.tasks.size() > holderCount;
+      long taskBytes = read.isReplicated() ? inputBytes : inputBytes / taskCount;
+      boolean isBroadcast = read.isReplicated() && taskCount > holderCount;
       long requestCount = holderCount * (read.isReplicated() ? 1 : driverCount);
       if (holderCount > 0
-          && Math.max(holderCount, run.tasks.size()) >= 2L * getRowSize(grid.size())
+          && Math.max(holderCount, taskCount) >= 2L * getRowSize(grid.size())
           && taskBytes <= maxTaskBytes
           && (isBroadcast || inputBytes <= requestCount * TaskSizer.MIN_BYTES_PER_REQUEST)) {
         taskBytesByRead.put(read, taskBytes);

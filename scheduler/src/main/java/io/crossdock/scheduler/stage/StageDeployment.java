@@ -80,6 +80,9 @@ final class StageDeployment {
         messages.add(encodeMessage(createStartMessage()));
       }
       messages.forEach(worker::sendMessage);
+      if (run.claims != null) {
+        run.claims.attachTo(worker);
+      }
     }
   }
 
@@ -170,7 +173,7 @@ final class StageDeployment {
   }
 
   private EncodedMessage encodeMessage(MasterMessage message) {
-    return run.tasks.size() >= MIN_TASK_COUNT_FOR_COMPRESSION && !run.inputs.isEmpty()
+    return !run.inputs.isEmpty() && run.estimateTaskCount() >= MIN_TASK_COUNT_FOR_COMPRESSION
         ? EncodedMessage.compressMessage(message)
         : EncodedMessage.of(message);
   }
@@ -210,9 +213,9 @@ final class StageDeployment {
         run.inputs.stream()
             .mapToLong(input -> input.getOutputSizes().getMeanTaskBytes() * input.tasks.size())
             .sum();
-    long driverCount = run.tasks.stream().mapToLong(task -> task.input.driverCount()).sum();
+    
     return job.workloadClass() == WorkloadClass.INTERACTIVE
-        && inputBytes <= MAX_SMALL_INPUT_BYTES_PER_DRIVER * driverCount;
+        && inputBytes <= MAX_SMALL_INPUT_BYTES_PER_DRIVER * run.estimateDriverCount();
   }
 
   private Map<Integer, CopyExchange> describeCopyExchanges() {
@@ -258,7 +261,7 @@ final class StageDeployment {
     }
     boolean hasOneReader = run.consumers.size() == 1 && run.consumers.getFirst().isSingleTask();
     return Math.clamp(
-        stageBytes / run.tasks.size(),
+        stageBytes / run.estimateTaskCount(),
         hasOneReader ? MIN_INLINE_BYTES_FOR_ONE_READER : 0,
         MAX_INLINE_BYTES_PER_TASK);
   }

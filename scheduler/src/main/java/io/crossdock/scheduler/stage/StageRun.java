@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.metastore.job.StageLayout.ProducerSlice;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -67,6 +68,11 @@ final class StageRun {
   /** Whether this stage, or one that it reads directly or indirectly, is indeterminate. */
   boolean hasIndeterminateLineage;
 
+  /** Set with the layout of a stage whose workers claim shards. */
+  @Nullable StageClaims claims;
+
+  final LateTasks lateTasks;
+
   /** Set once the consumers are known. */
   @Nullable RowLimit rowLimit;
 
@@ -102,6 +108,7 @@ final class StageRun {
   private @Nullable RelayPlan relayPlan;
   private int committedCount;
   private int unreplicatedCount;
+  private int voidCount;
 
   /** The committed tasks that have rows. */
   private int outputCount;
@@ -122,6 +129,7 @@ final class StageRun {
             .toList();
     outputSizes = new OutputSizes(stage.partitionCount());
     deployment = new StageDeployment(job, this, workers);
+    lateTasks = new LateTasks(job, this);
     needsCacheAffinity =
         !isRoot()
             && dividedScanIds.stream()
@@ -163,7 +171,33 @@ final class StageRun {
   }
 
   boolean hasUnstartedTasks() {
-    return !pending.isEmpty() || !stalledTasks.isEmpty();
+    return !pending.isEmpty() || !stalledTasks.isEmpty() || hasUnclaimedShards();
+  }
+
+  boolean hasUnclaimedShards() {
+    return claims != null && claims.hasUnclaimedShards();
+  }
+
+  /** Includes the tasks that claims are still to create. */
+  int estimateTaskCount() {
+    return Math.max(tasks.size(), claims == null ? 0 : claims.estimateWorkerCount());
+  }
+
+  long estimateDriverCount() {
+    return claims != null ? claims.estimateDriverCount() : tasks.stream().mapToLong(task -> task.input.driverCount()).sum();
+  }
+
+  /** Requires an input that is not replicated. */
+  int getDividedPartitionCount() {
+    return getInput(reads.stream().filter(read -> !read.isReplicated()).findFirst().orElseThrow().stageId()).stage.partitionCount();
+  }
+
+  int countUsedWorkers() {
+    return usedWorkers.size();
+  }
+
+  int countVoidTasks() {
+    return voidCount;
   }
 
   boolean hasRunnableTasks() {
@@ -178,7 +212,7 @@ final class StageRun {
   boolean canOverlapInputs() {
     return !hasFailedAttempt
         && receivesCommits()
-        && inputs.stream().allMatch(input -> !input.tasks.isEmpty() && input.pending.isEmpty());
+        && inputs.stream().allMatch(input -> !input.tasks.isEmpty() && input.pending.isEmpty() && !input.hasUnclaimedShards());
   }
 
   /** An isolated task would keep its producer from running, and a cache miss changes the plan. */
@@ -191,9 +225,9 @@ final class StageRun {
     return rowLimit == null ? Integer.MAX_VALUE : rowLimit.getEndTaskIndex();
   }
 
-  /** Returns the number of tasks, without those that the row limit has kept from starting. */
+  /** Returns the number of tasks, without void ones and those that the row limit has kept from starting. */
   long countReportedTasks() {
-    return tasks.size() - skippedTasks.stream().filter(task -> task.attemptCount == 0).count();
+    return tasks.size() - voidCount - skippedTasks.stream().filter(task -> task.attemptCount == 0).count();
   }
 
   /** Returns false if the task is already marked. */
@@ -281,6 +315,9 @@ final class StageRun {
     } else if (isOutputEmpty) {
       tasks.forEach(this::commitWithoutRows);
     }
+    if (claims != null) {
+      claims.updateVacantTasks();
+    }
     relayPlan = isComplete() ? null : RelayPlan.createPlan(job, this, workers);
     rebuildPendingTasks();
   }
@@ -289,6 +326,50 @@ final class StageRun {
     AttemptId attempt = new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, 0);
     recordCommit(task, new Task.Commit(attempt, 0, 0, WriteResult.combineResults(List.of())));
     announceCommit(task);
+  }
+
+  /** Adds a task without input. */
+  Task addParkedTask() {
+    tasks.add(new Task(tasks.size(), new StageLayout.TaskInput(List.of(), 0, 0, null, null)));
+    tasks.getLast().isParked = true;
+    return tasks.getLast();
+  }
+
+  void unparkTask(Task task) {
+    task.isParked = false;
+    pending.addTask(task);
+  }
+
+  /** Commits an uncommitted task without rows, because other tasks have its input. */
+  void voidTask(Task task) {
+    if (task.isPending()) {
+      pending.removeTask(task);
+    }
+    cancelAttempts(task);
+    task.isParked = false;
+    task.isVoid = true;
+    voidCount++;
+    commitWithoutRows(task);
+  }
+
+  /** Lets all workers claim the shards of the pending {@code task}. */
+  void returnShards(Task task) {
+    pending.removeTask(task);
+    task.isParked = true;
+    retriedTaskCount++;
+    recomputedTaskCount += task.hasDiscardedOutput ? 1 : 0;
+    task.hasDiscardedOutput = false;
+    task.inheritedAttemptCount = task.attemptCount;
+    requireNonNull(claims).returnShards(task);
+  }
+
+  /** Fixes the input of {@code task}. */
+  void closeClaims(Task task) {
+    for (Task.Attempt attempt : task.attempts) {
+      if (claims != null) {
+        claims.closeTask(task, attempt.worker());
+      }
+    }
   }
 
   boolean hasOutputs() {
@@ -326,15 +407,15 @@ final class StageRun {
                 ? BUCKET_OWNER_WAIT_TICKS
                 : needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
     tasks.stream()
-        .filter(task -> task.attempts.isEmpty() && task.committed == null)
-        .forEach(pending::addTask);
+        .filter(Task::isPending).forEach(pending::addTask);
   }
 
   /**
    * Starts an attempt of a task that the caller has removed from the pending or stalled tasks. The
    * caller deploys the stage and sends the assignment.
    */
-  TaskAssignment startAttempt(Task task, WorkerSlots worker, int driverCount) {
+  Task.Attempt startAttempt(Task task, WorkerSlots worker, int driverCount) {
+    closeClaims(task);
 
     usedWorkers.add(worker);
 
@@ -346,6 +427,14 @@ final class StageRun {
     task.attempts.add(new Task.Attempt(id, worker, driverCount));
     drivers.add(worker, driverCount);
     workers.takeSlots(task.attempts.getLast());
+    return task.attempts.getLast();
+  }
+
+  /** Call once all attempts of a dispatch have started, which decides whether each can claim. */
+  TaskAssignment createAssignment(Task.Attempt attempt) {
+    AttemptId id = attempt.id();
+    WorkerSlots worker = attempt.worker();
+    Task task = tasks.get(id.taskIndex());
     Map<Integer, List<Split>> splits = new HashMap<>();
     for (StageLayout.SplitReference reference : task.input.splits()) {
       splits.computeIfAbsent(reference.scanId(), _ -> new ArrayList<>()).add(getSplit(reference));
@@ -356,14 +445,14 @@ final class StageRun {
         task.input.startPartition(),
         task.input.endPartition(),
         getProducerRanges(task.input.producerSlice()),
-        isolatedTasks.contains(task),
-        driverCount,
+        isolatedTasks.contains(task), attempt.driverCount(),
         task.input.inputBytes(),
         List.of(),
         // A later attempt runs alone, so a relay would fetch partitions that no task reads.
         relayPlan == null || id.attemptNumber() > 0
             ? Map.of()
-            : relayPlan.createRoutes(task, worker));
+            : relayPlan.createRoutes(task, worker),
+        task.shards == null ? null : requireNonNull(claims).createFirstGrant(task, worker));
   }
 
   Split getSplit(StageLayout.SplitReference reference) {
@@ -378,14 +467,31 @@ final class StageRun {
     if (task.attempts.isEmpty()) {
       pending.addTask(task);
     }
+    lateTasks.cancelRace(task);
   }
 
-  /** Commits the result of {@code attempt}, and cancels the task's other attempt. */
-  void commitAttempt(Task task, Task.Attempt attempt, TaskFinished report) {
+  /**
+   * Ends {@code attempt} with its result, and cancels the task's other attempt. Returns what this
+   * commits, which differs from that result only in a race.
+   */
+  List<LateTasks.Finished> finishAttempt(Task task, Task.Attempt attempt, TaskFinished report) {
     endAttempt(task, attempt);
     cancelAttempts(task);
-    task.producer = attempt.worker();
-    commitTask(task, report, List.of(attempt.worker().getWorker().address()));
+    List<LateTasks.Finished> commits =
+        lateTasks.selectCommits(new LateTasks.Finished(task, attempt.worker(), report, new ArrayList<>(0)));
+    commits.forEach(this::commitAttempt);
+    if (claims != null) {
+      claims.updateVacantTasks();
+    }
+    return commits;
+  }
+
+  private void commitAttempt(LateTasks.Finished finished) {
+    Task task = finished.task();
+    task.isParked = false;
+    task.producer = finished.worker();
+    commitTask(task, finished.report(), List.of(finished.worker().getWorker().address()));
+    finished.replicaHolders().forEach(holder -> addHolder(task, holder));
     if (task.hasStoredOutput() && deployment.chooseReplication() == Replication.AWAITED) {
       // The producer can fail before its separate report of the replica, and then no rerun could
       // replace an output whose rows the client has.
@@ -394,7 +500,7 @@ final class StageRun {
           .forEach(holder -> addHolder(task, holder));
     }
     if (rowLimit != null && rowLimit.isReached()) {
-      skippedTasks = tasks.stream().filter(other -> other.committed == null).toList();
+      skippedTasks = tasks.stream().filter(other -> other.committed == null && !other.isParked).toList();
       skippedTasks.forEach(this::cancelAttempts);
       skippedTasks.forEach(this::commitWithoutRows);
       rebuildPendingTasks();
@@ -482,6 +588,10 @@ final class StageRun {
 
   /** Requeues the worker's attempts, and discards the outputs of which it held the last copy. */
   void removeWorker(WorkerSlots worker) {
+    lateTasks.cancelAllRaces();
+    if (claims != null) {
+      claims.updateWorkers();
+    }
     usedWorkers.remove(worker);
     deployment.forgetWorker(worker);
     NodeAddress address = worker.getWorker().address();
@@ -601,6 +711,7 @@ final class StageRun {
 
   /** Like {@link #stopOnWorkers}; returns the number of tasks that were running and are pending. */
   int restartAttempts() {
+    lateTasks.cancelAllRaces();
     int taskCount = (int) tasks.stream().filter(task -> !task.attempts.isEmpty()).count();
     for (Task task : tasks) {
       if (!task.attempts.isEmpty()) {
@@ -627,7 +738,7 @@ final class StageRun {
   void rollBack() {
     stopOnWorkers();
     restoreSkippedTasks();
-    tasks.stream().filter(task -> task.committed != null).forEach(this::discardOutput);
+    tasks.stream().filter(task -> task.committed != null && !task.isVoid).forEach(this::discardOutput);
   }
 
   /** Frees the slots of the running attempts, at the end of the job. */
@@ -649,6 +760,9 @@ final class StageRun {
 
   private void endAttempt(Task task, Task.Attempt attempt) {
     task.attempts.remove(attempt);
+    if (claims != null) {
+      claims.closeTask(task, attempt.worker());
+    }
     drivers.remove(attempt.worker(), attempt.driverCount());
     workers.releaseSlots(attempt);
   }

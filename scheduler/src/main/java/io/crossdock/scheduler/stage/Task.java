@@ -13,7 +13,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One task of a stage. It is running, committed, or else pending. It has a second, speculative
+ * One task of a stage. It is running, committed, parked, or else pending. It has a second, speculative
  * attempt only after the first has stalled, or its worker does not answer.
  */
 final class Task {
@@ -42,6 +42,15 @@ final class Task {
 
   /** Changes only if the task is divided. */
   StageLayout.TaskInput input;
+
+  /** If not null, the task reads these shards; see {@link StageClaims}. */
+  int @Nullable [] shards;
+
+  /** Whether it waits for input, or for the end of its race; see {@link LateTasks}. */
+  boolean isParked;
+
+  /** Whether it is committed without rows for good, because other tasks have its input. */
+  boolean isVoid;
 
   /** The workers with a confirmed copy of the committed output. */
   final List<NodeAddress> holders = new ArrayList<>(2);
@@ -83,6 +92,10 @@ final class Task {
     this.index = index;
     this.input = input;
     preferredWorker = input.preferredWorker();
+  }
+
+  boolean isPending() {
+    return attempts.isEmpty() && committed == null && !isParked;
   }
 
   TaskCommit describeCommit() {

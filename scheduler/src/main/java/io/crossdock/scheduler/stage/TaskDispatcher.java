@@ -30,7 +30,7 @@ final class TaskDispatcher {
   private final JobWorkers workers;
   private final List<StageRun> stages;
   private final ResultDelivery result;
-  private final Map<WorkerSlots, List<TaskAssignment>> unsentTasks = new LinkedHashMap<>();
+  private final Map<WorkerSlots, List<Task.Attempt>> unsentTasks = new LinkedHashMap<>();
   private List<StageRun> readyStages = List.of();
   private int driverLimit = NO_DRIVER_LIMIT;
   private boolean needsDispatch;
@@ -66,7 +66,8 @@ final class TaskDispatcher {
     needsDispatch |= hasDeferredReruns;
     hasDeferredReruns = false;
     for (StageRun stage : readyStages) {
-      needsDispatch |= stage.getPendingTasks().handleTick();
+      // The choice of a shard's worker changes with the workers' health and progress.
+      needsDispatch |= stage.getPendingTasks().handleTick() || stage.hasUnclaimedShards();
     }
   }
 
@@ -92,6 +93,11 @@ final class TaskDispatcher {
     readyStages = ready;
     needsDispatch = false;
     List<WorkerSlots> freedWorkers = workers.takeFreedWorkers();
+    for (StageRun stage : stages) {
+      if (triesAllWorkers && stage.claims != null && stage.isNeeded) {
+        stage.claims.updateWorkers();
+      }
+    }
     spreadTasks(ready, triesAllWorkers ? workers.getLiveWorkers() : freedWorkers);
     for (StageRun stage : stages) {
       if (stage.isNeeded && !stage.hasCompleteInputs() && allowsEarlyStart(stage)) {
@@ -126,8 +132,13 @@ final class TaskDispatcher {
       }
     }
     // Consecutive messages to a worker usually share a packet.
-    unsentTasks.forEach((worker, tasks) -> {
-      tasks.forEach(task -> stages.get(task.attempt().stageId()).deployment.deployOn(worker));
+    unsentTasks.forEach((worker, attempts) -> {
+      List<TaskAssignment> tasks = new ArrayList<>();
+      for (Task.Attempt attempt : attempts) {
+        StageRun stage = stages.get(attempt.id().stageId());
+        stage.deployment.deployOn(worker);
+        tasks.add(stage.createAssignment(attempt));
+      }
       worker.sendMessage(new MasterMessage.StartTasks(tasks));
     });
     unsentTasks.clear();
@@ -145,7 +156,7 @@ final class TaskDispatcher {
       }
       boolean hasCandidate =
           preferredOnly
-              ? stage.getPendingTasks().countPreferred(worker.getWorker().name()) > 0
+              ? stage.getPendingTasks().countPreferred(worker.getWorker().name()) > 0 || stage.hasUnclaimedShards()
               : stage.hasUnstartedTasks();
       Task task =
           hasCandidate && hasFreeSlot(stage, worker)
@@ -157,8 +168,7 @@ final class TaskDispatcher {
                 countAllowedDrivers(),
                 1,
                 Math.min(task.input.driverCount(), worker.getWorker().coreCount()));
-        TaskAssignment assignment = stage.startAttempt(task, worker, driverCount);
-        unsentTasks.computeIfAbsent(worker, _ -> new ArrayList<>()).add(assignment);
+        unsentTasks.computeIfAbsent(worker, _ -> new ArrayList<>()).add(stage.startAttempt(task, worker, driverCount));
         return true;
       }
     }
@@ -210,7 +220,7 @@ final class TaskDispatcher {
       hasDeferredReruns = true;
       return null;
     }
-    return task;
+    return task == null && stage.claims != null ? stage.claims.tryOpenTask(worker, preferredOnly, endIndex) : task;
   }
 
   private int countAllowedDrivers() {

@@ -109,8 +109,7 @@ final class TaskSizer {
       boolean isRemote,
       WorkloadClass workloadClass,
       @Nullable RowLimit rowLimit) {
-    long maxDriverRows =
-        workloadClass == WorkloadClass.BATCH ? MAX_BATCH_DRIVER_ROWS : MAX_QUERY_DRIVER_ROWS;
+    
     List<SizedSplit> splits = listSplits(plan, scanIds);
     List<TaskInput> tasks = new ArrayList<>();
     if (rowLimit != null && rowLimit.startsInWaves()) {
@@ -133,7 +132,7 @@ final class TaskSizer {
     for (LiveWorker worker : workers) {
       List<SizedSplit> share = byWorker.get(Optional.of(worker.name()));
       if (share != null) {
-        shares.add(cutShare(share, worker.coreCount(), maxDriverRows, !isRemote));
+        shares.add(cutShare(share, worker.coreCount(), workloadClass, !isRemote));
       }
     }
     List<SizedSplit> unowned = byWorker.get(Optional.<String>empty());
@@ -141,7 +140,7 @@ final class TaskSizer {
       int driversPerTask = getDriversPerTask();
       long shareCount = Math.min(countUsefulDrivers(sumRows(unowned)), coreCount / driversPerTask);
       cutSplits(unowned, shareCount)
-          .forEach(share -> shares.add(cutShare(share, driversPerTask, maxDriverRows, true)));
+          .forEach(share -> shares.add(cutShare(share, driversPerTask, workloadClass, true)));
     }
     // Each worker's first task precedes any second one, so that a wave spreads and the small are
     // last.
@@ -153,9 +152,23 @@ final class TaskSizer {
     return new StageLayout(tasks.isEmpty() ? List.of(createTask(List.of(), 1)) : tasks);
   }
 
-  private List<TaskInput> cutShare(
-      List<SizedSplit> share, int maxDriverCount, long maxDriverRows, boolean hasTail) {
-    long maxRows = Math.min(MAX_TASK_ROWS, maxDriverCount * maxDriverRows);
+  static long getMaxTaskRows(WorkloadClass workloadClass, int driverCount) {
+    long maxDriverRows = workloadClass == WorkloadClass.BATCH ? MAX_BATCH_DRIVER_ROWS : MAX_QUERY_DRIVER_ROWS;
+    return Math.min(MAX_TASK_ROWS, driverCount * maxDriverRows);
+  }
+
+  /** Returns the tasks of the first, last and middle split; see {@link RowLimit}. */
+  List<TaskInput> createSampleTasks(JobPlan plan, int scanId, RowLimit rowLimit) {
+    List<Split> splits = plan.getSplits(scanId);
+    return IntStream.of(0, splits.size() - 1, (splits.size() - 1) / 2)
+        .distinct()
+        .mapToObj(index ->
+            createTask(List.of(describeSplit(scanId, index, splits.get(index))), rowLimit.hasFilter() ? getDriversPerTask() : 1))
+        .toList();
+  }
+
+  private List<TaskInput> cutShare(List<SizedSplit> share, int maxDriverCount, WorkloadClass workloadClass, boolean hasTail) {
+    long maxRows = getMaxTaskRows(workloadClass, maxDriverCount);
     long maxLastRows =
         hasTail && (workers.size() > 1 || sizeFactor > 1)
             ? maxDriverCount * MAX_LAST_DRIVER_ROWS / sizeFactor
@@ -207,15 +220,17 @@ final class TaskSizer {
     for (int scanId : scanIds) {
       List<Split> scanSplits = plan.getSplits(scanId);
       for (int i = 0; i < scanSplits.size(); i++) {
-        Split split = scanSplits.get(i);
-        splits.add(
-            new SizedSplit(
-                new SplitReference(scanId, i),
-                Math.max(1, split.estimateRowCount()),
-                split instanceof Split.File ? selectWorker(split.getPlacementHash()) : null));
+        splits.add(describeSplit(scanId, i, scanSplits.get(i)));
       }
     }
     return splits;
+  }
+
+  private SizedSplit describeSplit(int scanId, int index, Split split) {
+    return new SizedSplit(
+        new SplitReference(scanId, index),
+        Math.max(1, split.estimateRowCount()),
+        split instanceof Split.File ? selectWorker(split.getPlacementHash()) : null);
   }
 
   /** Returns the first available replica. Any worker can read a shard that has none. */

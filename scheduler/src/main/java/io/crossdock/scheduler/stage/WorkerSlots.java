@@ -30,6 +30,7 @@ final class WorkerSlots {
   private final StreamLoad streamLoad;
   private final CpuSlowdown cpuSlowdown;
   private final Suspicion suspicion;
+  private final SplitCacheMirror splitCache;
   private final AtomicIntegerArray driverCountsByClass =
       new AtomicIntegerArray(WorkloadClass.values().length);
   private final AtomicLong startedTaskCount = new AtomicLong();
@@ -46,6 +47,11 @@ final class WorkerSlots {
     streamLoad = new StreamLoad(worker.coreCount());
     cpuSlowdown = new CpuSlowdown(worker.coreCount());
     suspicion = new Suspicion(worker.connection());
+    splitCache = new SplitCacheMirror(worker);
+  }
+
+  SplitCacheMirror getSplitCache() {
+    return splitCache;
   }
 
   CpuSlowdown getCpuSlowdown() {

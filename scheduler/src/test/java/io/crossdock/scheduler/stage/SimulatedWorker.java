@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.protocol.ShardGrant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.Replication;
@@ -98,15 +99,32 @@ final class SimulatedWorker extends StubWorker {
     final Map<Producer, TaskCommit> readCommits = new LinkedHashMap<>();
     Producer lostProducer;
     TaskCommit lostCommit;
+    final List<Split> splits = new ArrayList<>();
+    boolean hasLastGrant = true;
+    boolean awaitsGrant;
+
+    void addGrant(ShardGrant grant) {
+      assertThat(grant.shards()).isEmpty();
+      splits.addAll(grant.splits());
+      hasLastGrant = grant.isLast();
+      awaitsGrant = false;
+    }
 
     RunningAttempt(TaskAssignment assignment, Deployment deployment) {
       this.assignment = assignment;
       this.deployment = deployment;
       hasStartedEarly = !deployment.isComplete();
+      assignment.splits().values().forEach(splits::addAll);
+      if (assignment.firstGrant() != null) {
+        addGrant(assignment.firstGrant());
+      }
     }
 
     @SuppressWarnings("ReferenceEquality")
     boolean isWaiting() {
+      if (awaitsGrant) {
+        return true;
+      }
       return lostProducer != null
           ? deployment.commits().get(lostProducer) == lostCommit
           : readCommits.size() == deployment.commits().size()
@@ -245,6 +263,12 @@ final class SimulatedWorker extends StubWorker {
         deployment.addCommits(added.inputStageId(), added.taskCount(), added.commits());
       }
       case MasterMessage.StartTasks start -> start.tasks().forEach(this::startAttempt);
+      case MasterMessage.GrantShards granted -> {
+        if (running.containsKey(granted.attempt())) {
+          running.get(granted.attempt()).addGrant(granted.grant());
+          simulation.mechanismCounts.add(Mechanism.CLAIM, granted.grant().splits().size());
+        }
+      }
       case MasterMessage.CancelTask cancel -> {
         running.remove(cancel.attempt());
         deleteSegments(cancel.attempt().getOutputSegmentId()::equals);
@@ -314,6 +338,9 @@ final class SimulatedWorker extends StubWorker {
     RunningAttempt task = running.get(attempt);
     if (simulation.drawWorkerError()) {
       failAttempt(attempt, FailureKind.WORKER_ERROR, null);
+    } else if (!task.hasLastGrant) {
+      task.awaitsGrant = true;
+      outbox.add(new WorkerMessage.ClaimShards(attempt));
     } else if (readInputs(attempt, task)) {
       running.remove(attempt);
       finishAttempt(attempt, task);
@@ -371,7 +398,7 @@ final class SimulatedWorker extends StubWorker {
     assertThat(inputsByStageId).hasSameSizeAs(message.inputs());
     inputsByStageId.values().forEach(inputs -> Simulation.checkEachInputOnce(inputs, simulation));
     Stage stage = message.stage();
-    List<InputKey> keys = listInputKeys(task.assignment, task.deployment);
+    List<InputKey> keys = listInputKeys(task);
     long value = stage.isIndeterminate() ? simulation.random.nextLong() : 0;
     keys.forEach(key -> lineage.values().put(key, value));
     SegmentId id = attempt.getOutputSegmentId();
@@ -410,17 +437,13 @@ final class SimulatedWorker extends StubWorker {
     holders.stream().skip(1).forEach(holder -> reportReplica(attempt, holder));
   }
 
-  private List<InputKey> listInputKeys(TaskAssignment assignment, Deployment deployment) {
+  private List<InputKey> listInputKeys(RunningAttempt task) {
+    TaskAssignment assignment = task.assignment;
+    Deployment deployment = task.deployment;
     StartStage stage = deployment.message();
     int stageId = assignment.attempt().stageId();
     List<InputKey> keys = new ArrayList<>();
-    assignment
-        .splits()
-        .values()
-        .forEach(splits ->
-            splits.forEach(split ->
-                keys.add(
-                    new InputKey(stageId, (int) ((Split.File) split).file().startOffset(), -1))));
+    task.splits.forEach(split -> keys.add(new InputKey(stageId, (int) ((Split.File) split).file().startOffset(), -1)));
     List<Integer> producerIndexes = List.of(-1);
     if (!stage.stage().root().findNodes(PlanNode.Join.class).isEmpty()) {
       int probeStageId = stage.stage().getExchangeReads().getFirst().stageId();

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.scheduler.placement.Placements;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -41,6 +42,8 @@ final class Simulation {
   private static final int MAX_STEPS = 200_000;
   private static final int STEPS_PER_TICK = 20;
   private static final int TICKS_PER_HEARTBEAT = 5;
+  private static final int MAX_WORKERS_FOR_MAP_UPDATES = 8;
+  private static final long NANOS_PER_STEP = 5_000_000;
 
   /** Fewer than a stall needs to time out, so that one hang must be resolved by speculation. */
   private static final int MAX_IDLE_HEARTBEATS_AFTER_ONE_HANG = 3;
@@ -75,6 +78,7 @@ final class Simulation {
     REPLACED_INPUT,
     EARLY_LIMIT,
     DIVIDED_TASK,
+    CLAIM,
     HEDGE
   }
 
@@ -106,7 +110,8 @@ final class Simulation {
   private final Map<String, AttemptId> safeOutputs = new HashMap<>();
 
   private final List<Runnable> mailboxRuns = new ArrayList<>();
-  private QueryScheduler scheduler = new QueryScheduler(mailboxRuns::add);
+  private long nowNanos = 1;
+  private QueryScheduler scheduler = createScheduler();
   private int workerNumber;
   private int remainingFaults;
   private int idleHeartbeatCount;
@@ -121,8 +126,15 @@ final class Simulation {
             : faults == Faults.ONE_CRASH || faults == Faults.ONE_FREEZE ? 1 : 1 + random.nextInt(6);
   }
 
+  private QueryScheduler createScheduler() {
+    return new QueryScheduler(mailboxRuns::add, () -> nowNanos);
+  }
+
   void run(int workerCount) {
     IntStream.range(0, workerCount).forEach(_ -> addWorker());
+    if (workerCount >= MAX_WORKERS_FOR_MAP_UPDATES) {
+      updatePlacement();
+    }
     scheduler.setBatchThrottled(
         faults == Faults.THROTTLE || (faults != Faults.FAILOVERS && random.nextInt(4) == 0));
     for (int i = 1 + random.nextInt(3); i > 0; i--) {
@@ -135,6 +147,7 @@ final class Simulation {
     int meanFaultGap = 5 + random.nextInt(100);
     for (int stepCount = 0; ; stepCount++) {
       assertThat(stepCount).as("step count").isLessThan(MAX_STEPS);
+      nowNanos += NANOS_PER_STEP;
       // Only queries whose work takes less than a few ticks are hedged.
       if (stepCount % STEPS_PER_TICK == 0 && faults != Faults.ONE_FREEZE) {
         advanceTime();
@@ -325,6 +338,14 @@ final class Simulation {
     registeredWorkers.add(new SimulatedWorker(this, ++workerNumber, 1 + random.nextInt(3)));
     registeredWorkers.getLast().isDiskShort = workerNumber % 4 == 0;
     scheduler.onWorkerJoined(registeredWorkers.getLast().identity);
+    // A small cluster's map follows its workers late, so some shards have no live replica.
+    if (registeredWorkers.size() < MAX_WORKERS_FOR_MAP_UPDATES && workerNumber % 3 != 1) {
+      updatePlacement();
+    }
+  }
+
+  private void updatePlacement() {
+    scheduler.setPlacementMap(Placements.createMap(registeredWorkers.stream().map(worker -> worker.identity).toList()));
   }
 
   private void injectFault() {
@@ -360,7 +381,7 @@ final class Simulation {
   }
 
   private void failOverMaster() {
-    scheduler = new QueryScheduler(mailboxRuns::add);
+    scheduler = createScheduler();
     mailboxRuns.clear();
     layoutSaves.clear();
     registeredWorkers.removeIf(worker -> !worker.isAlive);

@@ -1,5 +1,8 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.protocol.ShardGrant;
+import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -26,6 +29,7 @@ final class TimedAttempt {
   private static final double FIXED_SECONDS = 0.002;
   private static final double SECONDS_PER_SHUFFLED_BYTE = 60e-9;
   private static final double STORED_BYTES_PER_ROW = 3;
+  private static final double READ_AHEAD_ROW_COUNT = 250_000;
   private static final double GROUP_BYTES = 300;
   private static final double EPSILON_SECONDS = 1e-9;
 
@@ -35,6 +39,7 @@ final class TimedAttempt {
     final List<Integer> arrivals = new ArrayList<>();
     final Map<Integer, TaskCommit> commits = new HashMap<>();
     int producerCount;
+    @Nullable ScanInput splits;
 
     Deployment(StartStage message) {
       this.message = message;
@@ -63,6 +68,10 @@ final class TimedAttempt {
   private double scannedRowCount;
   private double coveredRowCount;
   private int readCount;
+  private boolean hasLastGrant = true;
+
+  /** The attempt claims when it has this much work left. Negative while it cannot claim. */
+  private double claimThresholdSeconds = -1;
   private @Nullable TaskCommit lostCommit;
 
   TimedAttempt(TimedWorker worker, Deployment stage, TaskAssignment assignment) {
@@ -73,7 +82,21 @@ final class TimedAttempt {
     query = cluster.queries.get(getId().jobId());
     startTime = cluster.events.getSeconds();
     assignment.splits().values().forEach(this::addSplits);
-    
+    if (assignment.firstGrant() != null) {
+      addGrant(assignment.firstGrant());
+    }
+  }
+
+  void addGrant(ShardGrant grant) {
+    double previousSeconds = remainingSeconds;
+    addSplits(grant.splits());
+    if (grant.shards().length > 0) {
+      addSplits(stage.splits.listSplits(ShardSet.of(grant.shardCount(), Arrays.stream(grant.shards()))));
+    }
+    hasLastGrant = grant.isLast();
+    // A worker has taken the morsels that it reads ahead.
+    double readAheadSeconds = getDriverCount() * READ_AHEAD_ROW_COUNT * query.model.nanosPerRow() / 1e9;
+    claimThresholdSeconds = hasLastGrant ? -1 : (remainingSeconds - previousSeconds) / 4 + readAheadSeconds;
   }
 
   AttemptId getId() {
@@ -84,8 +107,9 @@ final class TimedAttempt {
     return assignment.driverCount();
   }
 
-  double getRemainingSeconds() {
-    return remainingSeconds;
+  /** Returns the work until the attempt claims, runs out of input or finishes. */
+  double getSecondsToNextEvent() {
+    return Math.max(0, remainingSeconds - Math.max(0, claimThresholdSeconds));
   }
 
   private void addSplits(List<Split> splits) {
@@ -115,11 +139,11 @@ final class TimedAttempt {
         break;
       }
     }
-    return remainingSeconds > EPSILON_SECONDS || hasAllInput();
+    return remainingSeconds > EPSILON_SECONDS || claimThresholdSeconds >= 0 || hasAllInput();
   }
 
   private boolean hasAllInput() {
-    return readCount == stage.producerCount;
+    return hasLastGrant && readCount == stage.producerCount;
   }
 
   private boolean readSegment(SegmentRef segment) {
@@ -159,6 +183,10 @@ final class TimedAttempt {
   boolean advanceWork(double seconds) {
     remainingSeconds = Math.max(0, remainingSeconds - seconds);
     cpuSeconds += seconds;
+    if (claimThresholdSeconds >= 0 && getSecondsToNextEvent() <= EPSILON_SECONDS) {
+      claimThresholdSeconds = -1;
+      worker.sendReport(new WorkerMessage.ClaimShards(getId()));
+    }
     if (remainingSeconds > EPSILON_SECONDS || !hasAllInput()) {
       return false;
     }

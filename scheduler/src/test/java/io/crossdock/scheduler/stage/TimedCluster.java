@@ -171,7 +171,8 @@ final class TimedCluster {
     ScanInput input = selectSplits(model.tableFraction());
     List<Stage> stages = new ArrayList<>();
     int partitionCount = model.shuffleBytesPerRow() == 0 ? 1 : SHUFFLE_PARTITION_COUNT;
-    stages.add(new Stage(0, ScriptedCluster.createScan(0), List.of(), partitionCount, false));
+    PlanNode scan = new PlanNode.Aggregate(ScriptedCluster.createScan(0), List.of(), List.of(), PlanNode.AggregateStep.PARTIAL);
+    stages.add(new Stage(0, scan, List.of(), partitionCount, false));
     if (partitionCount > 1) {
       stages.add(new Stage(1, new PlanNode.ExchangeRead(0, List.of(), false), List.of(), 1, false));
     }

@@ -50,6 +50,7 @@ final class TimedWorker extends StubWorker {
   private final Map<AttemptId, TimedAttempt> attempts = new LinkedHashMap<>();
   private final Map<String, Double> attainedSecondsByJob = new HashMap<>();
   private final Set<SegmentId> segments = new HashSet<>();
+  private final StubSplitCache splitCache = new StubSplitCache();
   private double requestSeconds;
   private double queryCpuSeconds;
   private double streamCpuSeconds;
@@ -130,6 +131,13 @@ final class TimedWorker extends StubWorker {
               id, new TimedAttempt(this, stages.get(id.jobId() + "/" + id.stageId()), task));
         }
       }
+      case MasterMessage.UpdateSplitCache update -> splitCache.applyUpdate(update);
+      case MasterMessage.AttachSplits splits -> stages.get(splits.jobId() + "/" + splits.stageId()).splits = splitCache.selectSplits(splits);
+      case MasterMessage.GrantShards granted -> {
+        if (attempts.containsKey(granted.attempt())) {
+          attempts.get(granted.attempt()).addGrant(granted.grant());
+        }
+      }
       case MasterMessage.CancelTask cancel -> attempts.remove(cancel.attempt());
       case MasterMessage.ReleaseJob release -> {
         attempts.keySet().removeIf(id -> id.jobId().equals(release.jobId()));
@@ -199,7 +207,7 @@ final class TimedWorker extends StubWorker {
       if (count > 0) {
         coreCounts.put(attempt, count);
         freeCount -= count;
-        duration = Math.min(duration, attempt.getRemainingSeconds() / count / speed);
+        duration = Math.min(duration, attempt.getSecondsToNextEvent() / count / speed);
       }
     }
     // Requests take idle cores, and then at most as much time as the attempts.

@@ -1,2 +1,0 @@
-/** The messages with which workers claim the input of a stage. */
-package io.crossdock.protocol.claim;
