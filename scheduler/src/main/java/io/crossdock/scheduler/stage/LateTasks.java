@@ -81,9 +81,7 @@ final class LateTasks {
     run.retriedTaskCount++;
     racesByTask.put(race.original(), race);
     for (Task piece : race.pieces()) {
-      // Its attempts count against the budget of reruns.
-      piece.attemptCount = 1;
-      piece.inheritedAttemptCount = 1;
+      piece.markAsRerun();
       racesByTask.put(piece, race);
       repeatedTasks.add(piece);
       run.unparkTask(piece);

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -127,7 +128,7 @@ final class ShardPool {
       claimantsByName.computeIfAbsent(worker.getWorker().name(), _ -> new Claimant(new int[0], new int[0]));
     }
     boolean hasChanged = false;
-    coreCount = 0;
+    long replicaCoreCount = 0;
     for (Map.Entry<String, Claimant> entry : claimantsByName.entrySet()) {
       Claimant claimant = entry.getValue();
       WorkerSlots worker = byName.get(entry.getKey());
@@ -137,8 +138,11 @@ final class ShardPool {
         claimant.worker = worker;
         claimant.coreCount = worker == null ? 1 : worker.getWorker().coreCount();
       }
-      coreCount += worker == null ? 0 : claimant.coreCount;
+      replicaCoreCount += worker == null || claimant.firstShards.length == 0 ? 0 : claimant.coreCount;
     }
+    // A new worker gets little until its shards are filled.
+    coreCount =
+        replicaCoreCount > 0 ? replicaCoreCount : available.stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
     if (hasChanged) {
       assignOwners();
     }
@@ -240,7 +244,7 @@ final class ShardPool {
     }
     claimant.startNanos = timeNanos;
     claimant.attemptWeight = 0;
-    return takeShards(claimant);
+    return takeShards(claimant, isOwnerOnly);
   }
 
   /** Returns the next shards of the attempt on the available {@code worker}, or none. */
@@ -248,7 +252,7 @@ final class ShardPool {
     nowNanos = timeNanos;
     Claimant claimant = getClaimant(worker);
     setRate(claimant, (double) claimant.attemptWeight / Math.max(1, timeNanos - claimant.startNanos));
-    return takeShards(claimant);
+    return takeShards(claimant, false);
   }
 
   /** The attempt on {@code worker} will claim no more. */
@@ -279,6 +283,12 @@ final class ShardPool {
     return claimant.isRetired ? Double.POSITIVE_INFINITY : (double) (claimant.backlog + weight) / estimateRate(claimant);
   }
 
+  /** Returns whether the claimant's backlog would end long after a balanced stage. */
+  private boolean isLate(Claimant claimant) {
+    double meanBacklog = (double) remainingWeight * claimant.coreCount / (double) coreCount;
+    return ratedCoreCount > 0 && estimateNanos(claimant, 0) > MAX_BACKLOG_RATIO * meanBacklog / getMeanRate(claimant);
+  }
+
   private long chooseGrantWeight(Claimant claimant) {
     double coreFraction = (double) claimant.coreCount / (double) coreCount;
     double share = (double) totalWeight * coreFraction;
@@ -293,12 +303,18 @@ final class ShardPool {
     return Math.min(maxGrantWeight, (long) Math.max(weight, minWeight));
   }
 
-  private int[] takeShards(Claimant claimant) {
+  private int[] takeShards(Claimant claimant, boolean isOwnerOnly) {
     claimant.isRetired = false;
     Grant grant = new Grant(claimant, chooseGrantWeight(claimant));
     grant.addUrgentShards();
-    grant.addFirstShards();
-    grant.addRemainingShards();
+    if (isLate(claimant)) {
+      // Its other shards will be taken by their second replicas.
+      grant.addFirstShards(second -> second == null || isLate(second));
+    }
+    grant.addFirstShards(_ -> true);
+    if (!isOwnerOnly) {
+      grant.addRemainingShards();
+    }
     if (grant.weight == 0) {
       claimant.isRetired = true;
     } else {
@@ -351,13 +367,14 @@ final class ShardPool {
           }
         }
       }
-      while (!unownedShards.isEmpty() && !isFull(unownedShards.element())) {
+      long share = Math.ceilDiv(totalWeight * claimant.coreCount, coreCount);
+      while (!unownedShards.isEmpty() && weight < share && !isFull(unownedShards.element())) {
         addShard(unownedShards.remove());
       }
     }
 
     /** Leaves a shard to its second replica if that would finish it sooner, after its own backlog. */
-    void addFirstShards() {
+    void addFirstShards(Predicate<@Nullable Claimant> acceptsSecond) {
       for (int index = claimant.cursor; index < claimant.firstShards.length; index++) {
         int shard = claimant.firstShards[index];
         if (unclaimed.get(shard)) {
@@ -365,10 +382,11 @@ final class ShardPool {
             return;
           }
           Claimant second = findAvailable(map.secondReplicas()[shard]);
-          if (second == null
-              || claimant.rate == 0
-              || (double) (weight + weights[shard]) / rate
-                  <= MAX_BACKLOG_RATIO * estimateNanos(second, weight + 2 * weights[shard])) {
+          if (acceptsSecond.test(second)
+              && (second == null
+                  || claimant.rate == 0
+                  || (double) (weight + weights[shard]) / rate
+                      <= MAX_BACKLOG_RATIO * estimateNanos(second, weight + 2 * weights[shard]))) {
             addShard(shard);
           }
         }

@@ -29,12 +29,12 @@ import static java.util.Objects.requireNonNull;
  * shards are fixed once that attempt stops claiming: any later attempt covers exactly those. See
  * journal/claims.md.
  *
- * <p>While a shard is unclaimed, the stage has an uncommitted task, if only a vacant one without
- * input. A consumer therefore learns of a new task before it has read all the others.
+ * <p>While a shard is unclaimed, the stage has a task of which no consumer has a commit, if only a
+ * vacant one without input. A consumer therefore learns of a new task before it has read all the others.
  */
 final class StageClaims {
   /** A core scans this many rows in about the time of a round trip on a busy cluster. */
-  private static final long MIN_GRANT_ROWS_PER_CORE = 400_000;
+  private static final long MIN_GRANT_ROWS_PER_CORE = 250_000;
 
   /** Fewer splits, or less than this many minimum grants, leave nothing to balance. */
   private static final int MIN_UNIT_COUNT = 4;
@@ -63,6 +63,9 @@ final class StageClaims {
 
   /** Created at the first dispatch, which a stage below a LIMIT may never reach. */
   private @Nullable ShardPool pool;
+
+  /** Whether all unclaimed shards have been claimed before, so that new tasks are reruns. */
+  private boolean isRecovering;
 
   private StageClaims(
       JobSpec job, StageRun run, JobWorkers workers, PlacementMap map, Supplier<long[]> weights, @Nullable ClaimedScan scan) {
@@ -164,7 +167,7 @@ final class StageClaims {
       while (!vacantTasks.isEmpty()) {
         run.voidTask(vacantTasks.remove());
       }
-    } else if (run.getCommittedCount() == run.tasks.size()) {
+    } else if (vacantTasks.isEmpty() && openTasks.isEmpty()) {
       vacantTasks.add(run.addParkedTask());
     }
   }
@@ -186,6 +189,9 @@ final class StageClaims {
     }
     Task task = vacantTasks.isEmpty() ? run.addParkedTask() : vacantTasks.remove();
     assignShards(task, shards, worker, Math.max(backlog, getPool().sumWeights(shards)));
+    if (isRecovering) {
+      task.markAsRerun();
+    }
     openTasks.put(worker, task);
     updateVacantTasks();
     return task;
@@ -247,6 +253,10 @@ final class StageClaims {
     }
   }
 
+  boolean isRecovering() {
+    return isRecovering;
+  }
+
   void attachTo(WorkerSlots worker) {
     if (scan != null) {
       scan.attachTo(worker);
@@ -255,6 +265,7 @@ final class StageClaims {
 
   /** Lets all workers claim the shards of {@code task}, which is parked and has never been read. */
   void returnShards(Task task) {
+    isRecovering |= getPool().isEmpty();
     getPool().returnShards(requireNonNull(task.shards));
     task.shards = null;
     vacantTasks.add(task);

@@ -94,6 +94,12 @@ final class Task {
     preferredWorker = input.preferredWorker();
   }
 
+  /** Makes its attempts count against the budget of reruns, but not as retries of this task. */
+  void markAsRerun() {
+    attemptCount = Math.max(1, attemptCount);
+    inheritedAttemptCount = attemptCount;
+  }
+
   boolean isPending() {
     return attempts.isEmpty() && committed == null && !isParked;
   }

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.Optional;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.vector.WorkloadClass;
@@ -212,15 +213,14 @@ final class TaskDispatcher {
             : isEarly
                 ? pending.pollWithoutPreference(endIndex, isEligible)
                 : pending.pollAny(endIndex, isEligible);
-    if (task != null
-        && task.attemptCount > 0
-        && !workers.allowsRerun()
-        && countActiveDrivers() > 0) {
-      pending.addTask(task);
+    StageClaims claims = task == null && stage.hasUnclaimedShards() ? stage.claims : null;
+    boolean isRerun = task != null ? task.attemptCount > 0 : claims != null && claims.isRecovering();
+    if (isRerun && !workers.allowsRerun() && countActiveDrivers() > 0) {
+      Optional.ofNullable(task).ifPresent(pending::addTask);
       hasDeferredReruns = true;
       return null;
     }
-    return task == null && stage.claims != null ? stage.claims.tryOpenTask(worker, preferredOnly, endIndex) : task;
+    return claims == null ? task : claims.tryOpenTask(worker, preferredOnly, endIndex);
   }
 
   private int countAllowedDrivers() {

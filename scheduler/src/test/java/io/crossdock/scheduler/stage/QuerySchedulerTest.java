@@ -220,7 +220,7 @@ final class QuerySchedulerTest {
             Map.of(0, ScriptedCluster.createFiles("file-", 400, 100_000)),
             SCAN,
             createGather(1));
-    List<StartedTask> tasks = cluster.takeTasks();
+    List<StartedTask> tasks = takeTasksAfterClaims();
     StartedTask reader = tasks.getLast();
     StartedTask lost =
         tasks.stream()
@@ -232,14 +232,34 @@ final class QuerySchedulerTest {
         .forEach(task -> cluster.finishTask(task, 1));
     cluster.scheduler.onWorkerLost(lost.worker());
 
-    List<StartedTask> pieces = cluster.takeTasks();
+    List<StartedTask> pieces = takeTasksAfterClaims();
     assertThat(pieces).extracting(StartedTask::worker).hasSize(3).doesNotHaveDuplicates();
-    assertThat(pieces)
-        .flatMap(piece -> piece.assignment().splits().get(0))
-        .containsExactlyInAnyOrderElementsOf(lost.assignment().splits().get(0));
+    assertThat(pieces).flatMap(StartedTask::listSplits).containsExactlyInAnyOrderElementsOf(lost.listSplits());
     pieces.forEach(piece -> cluster.finishTask(piece, 1));
     cluster.finishTask(reader, 1);
     assertThat(job.getCompletion()).isCompleted();
+  }
+
+  /** Includes the consumers that start once every shard is claimed. */
+  private List<StartedTask> takeTasksAfterClaims() {
+    List<StartedTask> tasks = new ArrayList<>(cluster.takeTasks());
+    cluster.claimAllShards(tasks);
+    tasks.addAll(cluster.takeTasks());
+    return tasks;
+  }
+
+  @Test
+  void rerunOfALostOutputReadsTheShardsThatItsTaskHadClaimed() {
+    cluster.submitQuery("query", Map.of(0, createFiles("file-", 400, 1_000_000)), SCAN, createGather(1));
+    List<StartedTask> tasks = takeTasksAfterClaims();
+    StartedTask lost = tasks.getFirst();
+    assertThat(lost.grants()).hasSizeGreaterThan(1);
+    tasks.stream().filter(task -> task.getStageId() == 0).forEach(task -> cluster.finishTask(task, 1));
+    reportLostInput(tasks.getLast(), lost);
+
+    StartedTask rerun = Iterables.getOnlyElement(cluster.takeTasks());
+    assertThat(rerun.canClaim()).isFalse();
+    assertThat(rerun.listSplits()).containsExactlyInAnyOrderElementsOf(lost.listSplits());
   }
 
   @Test
@@ -285,8 +305,7 @@ final class QuerySchedulerTest {
   @Test
   void limitReadsEveryFileIfTooFewRowsPass() {
     assertThat(runLimit(0))
-        .flatExtracting(task -> task.assignment().splits().getOrDefault(0, List.of()))
-        .hasSize(10_000);
+        .flatExtracting(StartedTask::listSplits).hasSize(10_000).doesNotHaveDuplicates();
   }
 
   private List<StartedTask> runLimit(long rowsPerTask) {
@@ -298,6 +317,9 @@ final class QuerySchedulerTest {
             new Stage(1, new PlanNode.Limit(createGather(1).root(), 0, 10), List.of(), 1, true));
     List<StartedTask> tasks = new ArrayList<>();
     for (int index = 0; tasks.addAll(cluster.takeTasks()) || index < tasks.size(); index++) {
+      if (rowsPerTask == 0) {
+        cluster.claimAllShards(List.of(tasks.get(index)));
+      }
       cluster.finishTask(tasks.get(index), rowsPerTask);
     }
     assertThat(job.getCompletion()).isCompleted();
@@ -352,9 +374,7 @@ final class QuerySchedulerTest {
     assertThat(runBesideSilentWorkers(1, 1)).hasSize(1);
     LiveWorker silent = cluster.workers.getFirst();
     cluster.submitQuery("later", FILES, SCAN, createGather(1));
-    assertThat(cluster.takeTasks())
-        .extracting(StartedTask::worker)
-        .hasSize(4)
+    assertThat(takeTasksAfterClaims()).extracting(StartedTask::worker).hasSize(4)
         .doesNotContain(silent);
 
     cluster.sendReport(silent, new WorkerMessage.ProbeReply());
@@ -393,7 +413,7 @@ final class QuerySchedulerTest {
         SCAN,
         createGather(1));
     List<LiveWorker> answering = cluster.workers.subList(1, cluster.workers.size());
-    List<StartedTask> tasks = cluster.takeTasks();
+    List<StartedTask> tasks = takeTasksAfterClaims();
     assertThat(runTicks(answering)).isEmpty();
 
     tasks.subList(1, 4).forEach(task -> cluster.finishTask(task, 1));

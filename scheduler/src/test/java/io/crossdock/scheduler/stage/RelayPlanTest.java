@@ -28,9 +28,9 @@ final class RelayPlanTest {
         new Stage(2, new PlanNode.ExchangeRead(1, List.of(), true), List.of(), 1, false));
     long[] sizes = new long[workerCount];
     Arrays.fill(sizes, bytesPerPair);
-    cluster
-        .takeTasks()
-        .forEach(task -> cluster.finishTask(task, PartitionSizes.summarizeSizes(sizes, sizes)));
+    List<StartedTask> scans = cluster.takeTasks();
+    cluster.claimAllShards(scans);
+    scans.forEach(task -> cluster.finishTask(task, PartitionSizes.summarizeSizes(sizes, sizes)));
     return cluster.takeTasks().stream().filter(task -> task.getStageId() == 1).toList();
   }
 

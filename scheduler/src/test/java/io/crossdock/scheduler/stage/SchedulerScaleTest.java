@@ -31,7 +31,8 @@ final class SchedulerScaleTest {
   private static final int FILE_COUNT = 1_000_000;
   private static final int ROW_BYTES = 8;
 
-  private record TaskEnd(long time, StartedTask task) {}
+  /** The time at which {@code task} has processed {@code rowCount} rows, which is all that it has. */
+  private record TaskEnd(long time, StartedTask task, long rowCount) {}
 
   @ParameterizedTest
   @ValueSource(ints = {64_000, 1_000_000})
@@ -89,7 +90,7 @@ final class SchedulerScaleTest {
             Math.max(time, idleTimes.getOrDefault(task.worker(), 0L))
                 + countRows(task) / task.assignment().driverCount();
         idleTimes.put(task.worker(), endTime);
-        ends.add(new TaskEnd(endTime, task));
+        ends.add(new TaskEnd(endTime, task, countRows(task)));
       }
       if (ends.isEmpty()) {
         lastRunnableStageId++;
@@ -97,6 +98,15 @@ final class SchedulerScaleTest {
       }
       TaskEnd end = ends.remove();
       time = end.time();
+      cluster.nowNanos = time;
+      if (end.task().canClaim()) {
+        cluster.claimShards(end.task());
+        long rowCount = countRows(end.task());
+        long endTime = time + (rowCount - end.rowCount()) / end.task().assignment().driverCount();
+        idleTimes.merge(end.task().worker(), endTime, Math::max);
+        ends.add(new TaskEnd(endTime, end.task(), rowCount));
+        continue;
+      }
       totalRowCount += countRows(end.task());
       if (end.task().getStageId() > 1) {
         cluster.finishTask(end.task(), 1);
@@ -112,8 +122,7 @@ final class SchedulerScaleTest {
 
   private static long countRows(StartedTask task) {
     return task.assignment().inputBytes() / ROW_BYTES
-        + task.assignment().splits().values().stream()
-            .flatMap(List::stream)
+        + task.listSplits().stream()
             .mapToLong(Split::estimateRowCount)
             .sum();
   }

@@ -1,5 +1,10 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.scheduler.placement.Placements;
+import io.crossdock.protocol.ShardGrant;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.DistributedPlan;
@@ -36,14 +41,25 @@ import org.jspecify.annotations.Nullable;
 /** A scheduler whose workers only record its messages. The test decides when each attempt ends. */
 final class ScriptedCluster {
   /** An attempt that the scheduler has sent to {@code worker}. */
-  record StartedTask(LiveWorker worker, TaskAssignment assignment) {
+  record StartedTask(LiveWorker worker, TaskAssignment assignment, List<ShardGrant> grants) {
+    /** Returns the splits that the attempt has been sent so far. */
+    List<Split> listSplits() {
+      return Stream.concat(assignment.splits().values().stream(), grants.stream().map(ShardGrant::splits))
+          .flatMap(List::stream)
+          .toList();
+    }
+
+    boolean canClaim() {
+      return !grants.isEmpty() && !grants.getLast().isLast();
+    }
     int getStageId() {
       return assignment.attempt().stageId();
     }
   }
 
   private final Queue<Runnable> mailboxRuns = new ArrayDeque<>();
-  final QueryScheduler scheduler = new QueryScheduler(mailboxRuns::add);
+  long nowNanos;
+  final QueryScheduler scheduler = new QueryScheduler(mailboxRuns::add, () -> nowNanos);
   final List<LiveWorker> workers = new ArrayList<>();
 
   /** These count both directions. */
@@ -61,6 +77,8 @@ final class ScriptedCluster {
 
   private final List<StartedTask> startedTasks = new ArrayList<>();
 
+  private final Map<AttemptId, List<ShardGrant>> grantsByAttempt = new HashMap<>();
+
   ScriptedCluster(int workerCount, int coreCount) {
     for (int number = 0; number < workerCount; number++) {
       StubWorker worker =
@@ -74,13 +92,21 @@ final class ScriptedCluster {
                 replicationsByStageId.put(start.stage().id(), start.replication());
               }
               if (message instanceof MasterMessage.StartTasks start) {
-                start.tasks().forEach(task -> startedTasks.add(new StartedTask(identity, task)));
+                for (TaskAssignment task : start.tasks()) {
+                  List<ShardGrant> grants = new ArrayList<>(Stream.ofNullable(task.firstGrant()).toList());
+                  grantsByAttempt.put(task.attempt(), grants);
+                  startedTasks.add(new StartedTask(identity, task, grants));
+                }
+              }
+              if (message instanceof MasterMessage.GrantShards granted) {
+                grantsByAttempt.get(granted.attempt()).add(granted.grant());
               }
             }
           };
       workers.add(worker.identity);
       scheduler.onWorkerJoined(worker.identity);
     }
+    scheduler.setPlacementMap(Placements.createMap(workers));
   }
 
   private void countMessage(Object message) {
@@ -117,12 +143,30 @@ final class ScriptedCluster {
 
   /** Applies the queued events, and returns the attempts that have started since the last call. */
   List<StartedTask> takeTasks() {
-    while (!mailboxRuns.isEmpty()) {
-      mailboxRuns.remove().run();
-    }
+    runMailboxes();
     List<StartedTask> tasks = List.copyOf(startedTasks);
     startedTasks.clear();
     return tasks;
+  }
+
+  private void runMailboxes() {
+    while (!mailboxRuns.isEmpty()) {
+      mailboxRuns.remove().run();
+    }
+  }
+
+  /** Lets those of {@code tasks} that can claim do so in turns, until each has its last grant. */
+  void claimAllShards(List<StartedTask> tasks) {
+    while (tasks.stream().anyMatch(StartedTask::canClaim)) {
+      tasks.stream().filter(StartedTask::canClaim).forEach(this::claimShards);
+    }
+  }
+
+  void claimShards(StartedTask task) {
+    int grantCount = task.grants().size();
+    sendReport(task.worker(), new WorkerMessage.ClaimShards(task.assignment().attempt()));
+    runMailboxes();
+    assertThat(task.grants()).hasSize(grantCount + 1);
   }
 
   void sendReport(LiveWorker worker, WorkerMessage report) {

@@ -22,7 +22,6 @@ import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.derived.CopyReport;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.CachePlacement;
 import io.crossdock.vector.WorkloadClass;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
