@@ -13,6 +13,7 @@ import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
@@ -189,7 +190,8 @@ final class SimulatedWorkers {
             recordMillis,
             Long.MAX_VALUE,
             0,
-            0));
+            0,
+            TaskPhases.NONE));
   }
 
   private void runKeyedTasks(Tasks tasks) {
@@ -285,7 +287,7 @@ final class SimulatedWorkers {
             0,
             0,
             0,
-            0));
+            TaskPhases.NONE));
   }
 
   private void compactFiles(StreamCommand.CompactFiles command, Consumer<StreamReport> master) {
