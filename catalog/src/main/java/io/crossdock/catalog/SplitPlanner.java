@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts the files that one scan of an Iceberg table reads into splits. */
 final class SplitPlanner {
-  /** Up to this size, which is 32,768 full row groups, a table has a split for each row group. */
-  private static final long MAX_ROWS_FOR_SINGLE_ROW_GROUPS = 1L << 32;
+  /** Up to this size, which is 262,144 full row groups, a table has a split for each row group. */
+  private static final long MAX_ROWS_FOR_SINGLE_ROW_GROUPS = 1L << 35;
 
   /**
    * Each step moves most row groups of a growing table to other cache owners, so steps are rare.
