@@ -2,8 +2,8 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.plan.scan.PlacementMap;
 import com.google.common.collect.ImmutableMap;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.RunningTask;
 import io.crossdock.protocol.WorkerMessage;
