@@ -17,6 +17,11 @@ public interface ScanPlanner {
     return ScanInput.ofSplits(planSplits(scan));
   }
 
+  /** Returns whether the scan opens too many files for one task, however few rows they have. */
+  default boolean readsManyFiles(PlanNode.TableScan scan) {
+    return false;
+  }
+
   /**
    * Returns the bounds of an integer, date or timestamp column for each file that has a split of
    * the scan. The list is empty if a file lacks bounds or may have a NULL.

@@ -39,6 +39,7 @@ record SourceScanPlanner(
 
   private static final long MIN_SERIES_SPLIT_ROWS = 65_536;
   private static final long MAX_SERIES_SPLITS = 4096;
+  private static final int MAX_FILES_PER_TASK = 512;
 
   @Override
   public TableStatistics getStatistics(ScanSource source) {
@@ -115,6 +116,13 @@ record SourceScanPlanner(
       case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
       case ScanSource.Series series -> new TableStatistics(series.count(), Map.of());
     };
+  }
+
+  @Override
+  public boolean readsManyFiles(PlanNode.TableScan scan) {
+    return scan.source() instanceof ScanSource.IcebergTable table
+        && files.loadTable(table.metadataLocation()).countDataFiles() > MAX_FILES_PER_TASK
+        && files.planInput(scan).countSplits() > MAX_FILES_PER_TASK;
   }
 
   @Override

@@ -130,6 +130,11 @@ public final class CardinalityEstimator {
         .sum();
   }
 
+  /** See {@link ScanPlanner#readsManyFiles}. */
+  public boolean readsManyFiles(PlanNode node) {
+    return node.findNodes(TableScan.class).stream().anyMatch(scanPlanner::readsManyFiles);
+  }
+
   /**
    * Predicts whether each worker computes {@code node} itself, if it is the build side of a
    * broadcast join.

@@ -620,7 +620,8 @@ public final class StagePlanner {
         root.findNodes(ExchangeRead.class).isEmpty()
             && !Determinism.isIndeterminate(root)
             && costModel.prefersLocalScan(
-                estimator.countScannedRows(root), estimator.getSize(logicalNode));
+                estimator.countScannedRows(root), estimator.getSize(logicalNode))
+            && !estimator.readsManyFiles(root);
     return isLocal ? replicateScans(root) : stages.addExchange(input, List.of(), 0).root();
   }
 
@@ -628,6 +629,7 @@ public final class StagePlanner {
   private Fragment preferSingleTask(Fragment input) {
     return input.distribution() == Distribution.SPLITS
             && estimator.countScannedRows(input.root()) <= CostModel.SINGLE_TASK_ROW_COUNT
+            && !estimator.readsManyFiles(input.root())
             && input.root().findNodes(Join.class).stream().noneMatch(join -> join.keys().isEmpty())
         ? new Fragment(replicateScans(input.root()), Distribution.SINGLE, List.of())
         : input;
