@@ -65,15 +65,18 @@ final class FileSelector {
     return selected;
   }
 
+  /** Returns null unless {@code key} is a stored integer, date or timestamp column. */
+  @Nullable NestedField findIntegerField(Column key) {
+    TypeKind kind = key.type().kind();
+    return key.type().isInteger() || kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ
+        ? fields.get(key)
+        : null;
+  }
+
   /** See {@link io.crossdock.plan.ScanPlanner#listKeyBounds}. */
   List<KeyBounds> listKeyBounds(Column key) {
-    NestedField field = fields.get(key);
-    TypeKind kind = key.type().kind();
-    if (field == null
-        || !(key.type().isInteger()
-            || kind == TypeKind.DATE
-            || kind == TypeKind.TIMESTAMP
-            || kind == TypeKind.TIMESTAMPTZ)) {
+    NestedField field = findIntegerField(key);
+    if (field == null) {
       return List.of();
     }
     List<KeyBounds> result = new ArrayList<>();
@@ -175,6 +178,11 @@ final class FileSelector {
   /** Returns whether every row of the manifest's files is known to pass the filter. */
   boolean matchesAllRows(Manifest manifest) {
     return evaluatePredicate(filter, manifest::getKnownBounds) == StatisticsFilter.Match.ALL;
+  }
+
+  /** Returns whether every row of one file is known to pass the filter. */
+  boolean matchesAllRows(ManifestEntries entries, int fileIndex) {
+    return evaluatePredicate(filter, field -> entries.getBounds(field, fileIndex)) == StatisticsFilter.Match.ALL;
   }
 
   /** Returns the indexes of the selected files. */

@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import java.util.OptionalLong;
+import io.crossdock.plan.SortKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
@@ -440,6 +442,23 @@ public final class TableStore implements ScanPlanner {
   @Override
   public List<Split> planSplits(PlanNode.TableScan scan) {
     return planInput(scan).listSplits();
+  }
+
+  @Override
+  public OptionalLong findRowCount(PlanNode.TableScan scan) {
+    return findMatchingFiles(scan).map(MatchingFiles::countRows).orElse(OptionalLong.empty());
+  }
+
+  @Override
+  public OptionalLong findThreshold(PlanNode.TableScan scan, SortKey key, long rowCount) {
+    return findMatchingFiles(scan).map(files -> files.findThreshold(key, rowCount)).orElse(OptionalLong.empty());
+  }
+
+  /** Only the metadata of a table's own files is trusted to replace a scan. */
+  private Optional<MatchingFiles> findMatchingFiles(PlanNode.TableScan scan) {
+    return scan.source() instanceof ScanSource.IcebergTable source && planInput(scan) instanceof ScanInput.SharedSplits
+        ? Optional.of(new MatchingFiles(loadTable(source.metadataLocation()), scan))
+        : Optional.empty();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crossdock.plan;
 
+import java.util.OptionalLong;
 import io.crossdock.plan.scan.ScanInput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,19 @@ public interface ScanPlanner {
   /** Returns whether the scan opens too many files for one task, however few rows they have. */
   default boolean readsManyFiles(PlanNode.TableScan scan) {
     return false;
+  }
+
+  /** Returns the exact number of rows that pass the scan's filter, if metadata has it. */
+  default OptionalLong findRowCount(PlanNode.TableScan scan) {
+    return OptionalLong.empty();
+  }
+
+  /**
+   * Returns a value of an integer, date or timestamp key that at least {@code rowCount} rows of the
+   * scan reach or precede in the key's order, not counting NULLs, if metadata proves one.
+   */
+  default OptionalLong findThreshold(PlanNode.TableScan scan, SortKey key, long rowCount) {
+    return OptionalLong.empty();
   }
 
   /**

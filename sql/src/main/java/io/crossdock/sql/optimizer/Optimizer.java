@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.sql.optimizer.rule.MetadataRewriter;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -77,7 +78,7 @@ public final class Optimizer {
                 input -> stagePlanner.planSharedStage(rewritePlan(input, estimator, stagePlanner)))
             .replaceReferences(
                 KeyedScanSharing.shareScans(new TableWriteSorter(idAllocator).sortWrite(plan)));
-    result = rewritePlan(result, estimator, stagePlanner);
+    result = new MetadataRewriter(scanPlanner).rewritePlan(rewritePlan(result, estimator, stagePlanner));
     if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
       result =
           new TopNAggregationRewriter(

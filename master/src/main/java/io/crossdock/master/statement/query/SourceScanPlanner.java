@@ -1,5 +1,7 @@
 package io.crossdock.master.statement.query;
 
+import java.util.OptionalLong;
+import io.crossdock.plan.SortKey;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -123,6 +125,16 @@ record SourceScanPlanner(
     return scan.source() instanceof ScanSource.IcebergTable table
         && files.loadTable(table.metadataLocation()).countDataFiles() > MAX_FILES_PER_TASK
         && files.planInput(scan).countSplits() > MAX_FILES_PER_TASK;
+  }
+
+  @Override
+  public OptionalLong findRowCount(PlanNode.TableScan scan) {
+    return files.findRowCount(scan);
+  }
+
+  @Override
+  public OptionalLong findThreshold(PlanNode.TableScan scan, SortKey key, long rowCount) {
+    return files.findThreshold(scan, key, rowCount);
   }
 
   @Override
