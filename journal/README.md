@@ -38,6 +38,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [One cluster per warehouse](warehouse-ownership.md)
 - [One cluster version](cluster-version.md)
 - [Opening the clusters of three releases](release-upgrades.md)
+- [Cluster version 6, and fewer feature flags](cluster-version-6.md)
 - [Changing the masters, and restarting while one is down](master-changes.md)
 - [Online backup](online-backup.md)
 - [Query history, audit log and resource groups](history-and-resource-groups.md)
@@ -116,6 +117,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Group commit of small inserts](group-commit.md)
 - [Fewer bytes in large writes](table-write-bytes.md)
 - [UPDATE, DELETE and MERGE](row-changes.md)
+- [Row changes with deletion vectors](merge-on-read.md)
 - [Retained snapshots, column changes and conflicts of rewrites](table-history.md)
 - [Metadata of tables with 250,000 files](large-tables.md)
 - [Readers outside the cluster](external-readers.md)
@@ -158,4 +160,5 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Checking SQL results](sql-conformance.md)
 - [Random scripts against PostgreSQL](random-scripts.md)
 - [Test tiers](test-tiers.md)
+- [The time of the test suite](ci-time.md)
 - [Fixes that wait for a run of the whole suite](pending-fixes.md)

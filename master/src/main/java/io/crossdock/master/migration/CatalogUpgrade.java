@@ -9,16 +9,21 @@ import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.statement.stream.OutputReplanner;
+import io.crossdock.master.system.NodeVersions;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.settings.SessionSettings;
+import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
@@ -86,6 +91,21 @@ public final class CatalogUpgrade {
         .upgradeOutputs(log);
     new DefectivePlanUpgrade(this::createScope).stopDefectiveOutputs(log);
     SinkTableUpgrade.unlockTables(log);
+    log.update(this::raiseToMinVersion);
+  }
+
+  /**
+   * Finalizes the upgrade from a release that cannot run beside this one. The handshake refuses its
+   * nodes, and from this entry on they refuse the log, whose new components they would drop.
+   */
+  private void raiseToMinVersion(MetadataTransaction transaction) {
+    int minVersion = VersionRange.SUPPORTED.minVersion();
+    if (ClusterVersion.getVersion(transaction) < minVersion
+        && !transaction.list(Role.KEYSPACE).isEmpty()) {
+      NodeVersions.raiseVersion(transaction, minVersion);
+      ViewDependencies.bindFunctions(createScope(transaction, List.of()));
+      StreamCatalog.trackInputNames(transaction);
+    }
   }
 
   private static boolean isUnboundView(MetadataView metadata, Relation relation) {
