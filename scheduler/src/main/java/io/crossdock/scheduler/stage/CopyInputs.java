@@ -54,7 +54,7 @@ final class CopyInputs {
     this.jobWorkers = jobWorkers;
     this.consumer = consumer;
     List<WorkerSlots> workers =
-        jobWorkers.getLiveWorkers().stream().filter(WorkerSlots::isEligibleForBucketTasks).toList();
+        jobWorkers.getLiveWorkers().stream().filter(WorkerSlots::isEligibleForLayout).toList();
     for (StageRun input : consumer.inputs) {
       if (input.stage.copy() != null) {
         input.copyOutput = new CopyOutput(input, plan, inventory);
@@ -85,7 +85,7 @@ final class CopyInputs {
     record Holding(int bucket, WorkerSlots worker, boolean isAvoided, boolean isReplica) {}
     Map<Holding, Long> rowCounts = new LinkedHashMap<>();
     for (WorkerSlots worker : workers) {
-      boolean isAvoided = !worker.isInService();
+      boolean isAvoided = worker.getSpeed().isSlow();
       for (CopyOutput output : outputs.values()) {
         for (CopyOutput.Part part : output.parts) {
           part.held
@@ -329,7 +329,7 @@ final class CopyInputs {
   }
 
   private boolean isEligible(WorkerSlots worker) {
-    return worker.isEligibleForBucketTasks()
+    return worker.isEligibleForLayout()
         && jobWorkers.findWorker(worker.getWorker().address()) == worker;
   }
 

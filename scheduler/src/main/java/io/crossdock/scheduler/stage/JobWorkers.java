@@ -105,7 +105,7 @@ final class JobWorkers {
   /** At least half of the workers stay available, in case the stalls have another cause. */
   void excludeWorker(WorkerSlots worker) {
     long availableCount = getLiveWorkers().stream().filter(WorkerSlots::isAvailable).count();
-    if (worker.isAvailableForBucketTasks() && 2 * (availableCount - 1) >= liveWorkers.size()) {
+    if (worker.isAvailable() && 2 * (availableCount - 1) >= liveWorkers.size()) {
       worker.startExclusion();
     }
   }

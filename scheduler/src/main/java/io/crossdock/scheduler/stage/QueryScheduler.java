@@ -134,7 +134,8 @@ public final class QueryScheduler implements Membership.Listener {
   /** Advances the time of the workers' health and of all jobs. */
   public void handleTick() {
     synchronized (this) {
-      boolean hasMoreWorkers = WorkerAvoidance.updateAvoidance(workers.values(), isStarved());
+      WorkerSpeed.markSlowWorkers(workers.values().stream().filter(WorkerSlots::isActive).map(WorkerSlots::getSpeed).toList());
+      boolean hasMoreWorkers = Suspicion.updateSuspicions(workers.values(), isStarved());
       boolean isDiskShort = workers.values().stream().anyMatch(WorkerSlots::isDiskShort);
       enqueueForAllJobs(job -> {
         job.handleTick(isDiskShort);
@@ -179,7 +180,7 @@ public final class QueryScheduler implements Membership.Listener {
 
   /** Like {@link #listBucketHolders}, without those that are warming up. */
   public List<LiveWorker> listActiveBucketHolders() {
-    return listWorkers(worker -> worker.isActive() && worker.canHoldBuckets());
+    return listWorkers(WorkerSlots::isActive);
   }
 
   /** Returns the workers on which bucketed copies are placed, in name order. */

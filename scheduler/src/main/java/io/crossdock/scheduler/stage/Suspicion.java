@@ -1,5 +1,10 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import io.crossdock.rpc.EncodedMessage;
+import java.util.List;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -12,6 +17,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Suspicion {
   private static final int MAX_UNANSWERED_TICKS = 2;
+
+  /** If more workers are silent, the cause is this master, the network or an overload. */
+  private static final int WORKERS_PER_SUSPECTED_WORKER = 20;
 
   private static final int NOT_PROBED = -1;
 
@@ -29,6 +37,35 @@ final class Suspicion {
     this.connection = connection;
   }
 
+  /** Call once per tick. Returns whether a suspicion has ended. */
+  static boolean updateSuspicions(Collection<WorkerSlots> workers, boolean isStarved) {
+    int silentCount = 0;
+    boolean hasAlternative = false;
+    for (WorkerSlots worker : workers) {
+      boolean isSilent = worker.getSuspicion().handleTick();
+      silentCount += isSilent ? 1 : 0;
+      hasAlternative |= !isSilent && worker.isEligibleForLayout();
+    }
+    boolean allowsSuspicion =
+        !isStarved && hasAlternative && silentCount <= Math.ceilDiv(workers.size(), WORKERS_PER_SUSPECTED_WORKER);
+    List<NodeAddress> newSuspects = new ArrayList<>();
+    boolean hasEndedSuspicion = false;
+    for (WorkerSlots worker : workers) {
+      Suspicion suspicion = worker.getSuspicion();
+      boolean wasSuspected = suspicion.isSuspected;
+      suspicion.isSuspected = allowsSuspicion && suspicion.unansweredTickCount.get() >= MAX_UNANSWERED_TICKS;
+      hasEndedSuspicion |= wasSuspected && !suspicion.isSuspected;
+      if (suspicion.isSuspected && !wasSuspected) {
+        newSuspects.add(worker.getWorker().address());
+      }
+    }
+    if (!newSuspects.isEmpty()) {
+      EncodedMessage message = EncodedMessage.of(new MasterMessage.SuspectPeers(newSuspects));
+      workers.forEach(worker -> worker.sendMessage(message));
+    }
+    return hasEndedSuspicion;
+  }
+
   /** Sends a probe, unless one is unanswered. Thread-safe. */
   void probeWorker() {
     if (unansweredTickCount.compareAndSet(NOT_PROBED, 0)) {
@@ -42,17 +79,12 @@ final class Suspicion {
   }
 
   /** Returns whether the answer to a probe is overdue. */
-  boolean handleTick() {
+  private boolean handleTick() {
     return unansweredTickCount.updateAndGet(count -> count < 0 ? NOT_PROBED : count + 1)
         >= MAX_UNANSWERED_TICKS;
   }
 
-  /** Returns whether the suspicion is new. */
-  boolean updateSuspicion(boolean isAllowed) {
-    boolean wasSuspected = isSuspected;
-    isSuspected = isAllowed && unansweredTickCount.get() >= MAX_UNANSWERED_TICKS;
-    return isSuspected && !wasSuspected;
-  }
+  
 
   boolean isSuspected() {
     return isSuspected;

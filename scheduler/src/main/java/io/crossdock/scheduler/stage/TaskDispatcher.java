@@ -24,7 +24,7 @@ final class TaskDispatcher {
   static final int NO_DRIVER_LIMIT = Integer.MAX_VALUE;
 
   private static final Comparator<WorkerSlots> BY_LOAD =
-      Comparator.comparingDouble(WorkerSlots::getLoad)
+      Comparator.<WorkerSlots, Boolean>comparing(worker -> worker.getSpeed().isSlow()).thenComparingDouble(WorkerSlots::getLoad)
           .thenComparingLong(WorkerSlots::getStartedTaskCount);
 
   private final JobSpec job;
@@ -147,14 +147,11 @@ final class TaskDispatcher {
 
   /** With {@code preferredOnly}, it leaves the tasks that do not prefer {@code worker}. */
   private boolean tryStartTask(List<StageRun> runnable, WorkerSlots worker, boolean preferredOnly) {
+    if (!worker.isAvailable()) {
+      return false;
+    }
     for (StageRun stage : runnable) {
-      boolean isAvailable =
-          (preferredOnly && stage.copyInputs != null)
-              ? worker.isAvailableForBucketTasks()
-              : worker.isAvailable();
-      if (!isAvailable) {
-        continue;
-      }
+      
       boolean hasCandidate =
           preferredOnly
               ? stage.getPendingTasks().countPreferred(worker.getWorker().name()) > 0 || stage.hasUnclaimedShards()

@@ -27,8 +27,7 @@ final class WorkerSlots {
   private static final double MAX_DISK_FRACTION_FOR_RETENTION = 0.25;
 
   private final LiveWorker worker;
-  private final StreamLoad streamLoad;
-  private final CpuSlowdown cpuSlowdown;
+  private final WorkerSpeed speed;
   private final Suspicion suspicion;
   private final SplitCacheMirror splitCache;
   private final AtomicIntegerArray driverCountsByClass =
@@ -39,13 +38,12 @@ final class WorkerSlots {
 
   private volatile boolean isDraining;
   private volatile boolean isWarmingUp;
-  private volatile boolean isReservedForStreams;
+  
   private volatile boolean isDiskShort;
 
   WorkerSlots(LiveWorker worker) {
     this.worker = worker;
-    streamLoad = new StreamLoad(worker.coreCount());
-    cpuSlowdown = new CpuSlowdown(worker.coreCount());
+    speed = new WorkerSpeed(worker.coreCount());
     suspicion = new Suspicion(worker.connection());
     splitCache = new SplitCacheMirror(worker);
   }
@@ -54,21 +52,15 @@ final class WorkerSlots {
     return splitCache;
   }
 
-  CpuSlowdown getCpuSlowdown() {
-    return cpuSlowdown;
-  }
-
-  StreamLoad getStreamLoad() {
-    return streamLoad;
+  WorkerSpeed getSpeed() {
+    return speed;
   }
 
   Suspicion getSuspicion() {
     return suspicion;
   }
 
-  void setReservedForStreams(boolean isReserved) {
-    isReservedForStreams = isReserved;
-  }
+  
 
   boolean isActive() {
     return !isDraining && !isWarmingUp;
@@ -87,42 +79,22 @@ final class WorkerSlots {
   }
 
   /**
-   * Returns the workers that a new stage's tasks may prefer. Such a task would wait for an excluded
-   * one.
+   * Returns the workers that a new stage's fixed tasks may prefer. Such a task would wait for an
+   * excluded one, and could not be divided on a slow one.
    */
   static List<WorkerSlots> selectLayoutWorkers(Collection<WorkerSlots> workers) {
-    List<WorkerSlots> eligible = workers.stream().filter(WorkerSlots::isEligibleForLayout).toList();
-    return eligible.isEmpty()
-        ? workers.stream().filter(WorkerSlots::isInService).toList()
-        : eligible;
+    List<WorkerSlots> eligible =
+        workers.stream().filter(worker -> worker.isEligibleForLayout() && !worker.speed.isSlow()).toList();
+    return eligible.isEmpty() ? workers.stream().filter(WorkerSlots::isActive).toList() : eligible;
   }
 
-  /** Returns whether the worker gets tasks, now or after its exclusion. */
-  boolean isInService() {
-    return isActive() && !isReservedForStreams && !cpuSlowdown.isAvoided();
-  }
-
-  /** A slow worker keeps its buckets: each master avoids other workers, and only for a period. */
   boolean canHoldBuckets() {
-    return !isDraining && (isWarmingUp || !isReservedForStreams);
-  }
-
-  /**
-   * Includes slow and reserved workers, because a task without a holder of its buckets makes all
-   * workers scan the table. See journal/wide-run.md.
-   */
-  boolean isEligibleForBucketTasks() {
-    return isActive() && remainingExclusionHeartbeats.get() == 0;
-  }
-
-  /** Returns whether the worker gets the new tasks whose buckets it owns. */
-  boolean isAvailableForBucketTasks() {
-    return isEligibleForBucketTasks() && !suspicion.isSuspected();
+    return !isDraining;
   }
 
   /** Ignores a suspicion, which usually ends sooner than a stage. */
   boolean isEligibleForLayout() {
-    return isInService() && remainingExclusionHeartbeats.get() == 0;
+    return isActive() && remainingExclusionHeartbeats.get() == 0;
   }
 
   /** Returns whether the worker gets new tasks. */
@@ -141,7 +113,7 @@ final class WorkerSlots {
 
   /** Returns whether the heartbeat lets the worker take tasks that it could not take before. */
   boolean recordHeartbeat(Heartbeat heartbeat) {
-    streamLoad.recordHeartbeat(heartbeat);
+    speed.recordHeartbeat(heartbeat.usage());
 
     isDiskShort =
         heartbeat.diskUsedBytes() > MAX_DISK_FRACTION_FOR_RETENTION * heartbeat.diskLimitBytes();
@@ -152,8 +124,7 @@ final class WorkerSlots {
             .collect(Collectors.toSet());
     boolean endsExclusion =
         remainingExclusionHeartbeats.getAndUpdate(count -> Math.max(0, count - 1)) == 1;
-    boolean endsAvoidance = cpuSlowdown.recordHeartbeat(heartbeat.usage());
-    return hasRecovered || endsExclusion || endsAvoidance;
+    return hasRecovered || endsExclusion;
   }
 
   /** Returns whether jobs should delete the outputs that only a second failure would need. */
