@@ -68,7 +68,10 @@ final class FileSelector {
   /** Returns null unless {@code key} is a stored integer, date or timestamp column. */
   @Nullable NestedField findIntegerField(Column key) {
     TypeKind kind = key.type().kind();
-    return key.type().isInteger() || kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ
+    return key.type().isInteger()
+            || kind == TypeKind.DATE
+            || kind == TypeKind.TIMESTAMP
+            || kind == TypeKind.TIMESTAMPTZ
         ? fields.get(key)
         : null;
   }
@@ -182,7 +185,8 @@ final class FileSelector {
 
   /** Returns whether every row of one file is known to pass the filter. */
   boolean matchesAllRows(ManifestEntries entries, int fileIndex) {
-    return evaluatePredicate(filter, field -> entries.getBounds(field, fileIndex)) == StatisticsFilter.Match.ALL;
+    return evaluatePredicate(filter, field -> entries.getBounds(field, fileIndex))
+        == StatisticsFilter.Match.ALL;
   }
 
   /** Returns the indexes of the selected files. */

@@ -1,22 +1,24 @@
 package io.crossdock.catalog;
 
-import java.util.BitSet;
-import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.parquet.format.ColumnBounds;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
+import io.crossdock.vector.ScalarValue;
+import java.util.BitSet;
 import java.util.Comparator;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DeleteFile;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.types.Types.NestedField;
-import java.util.function.ObjIntConsumer;
 import java.util.OptionalLong;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.plan.SortKey;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.types.Types.NestedField;
+
 /** Derives facts about a scan's rows from the files whose rows all pass its filter. */
 final class MatchingFiles {
   /** After this many files that match in part, the filter is not one that bounds decide. */
@@ -35,11 +37,17 @@ final class MatchingFiles {
     boolean hasDeletedRows = !table.listDeleteManifestPaths().isEmpty();
     Map<Boolean, List<Manifest>> byIsCounted =
         selector.listCandidates().stream()
-            .collect(Collectors.partitioningBy(manifest -> !hasDeletedRows && selector.matchesAllRows(manifest)));
-    long[] rowCount = {requireNonNull(byIsCounted.get(true)).stream().mapToLong(Manifest::countRows).sum()};
+            .collect(
+                Collectors.partitioningBy(
+                    manifest -> !hasDeletedRows && selector.matchesAllRows(manifest)));
+    long[] rowCount = {
+      requireNonNull(byIsCounted.get(true)).stream().mapToLong(Manifest::countRows).sum()
+    };
     boolean isExact =
         visitMatchingFiles(
-            requireNonNull(byIsCounted.get(false)), List.of(), (entries, index) -> rowCount[0] += countLiveRows(entries, index));
+            requireNonNull(byIsCounted.get(false)),
+            List.of(),
+            (entries, index) -> rowCount[0] += countLiveRows(entries, index));
     return isExact ? OptionalLong.of(rowCount[0]) : OptionalLong.empty();
   }
 
@@ -54,7 +62,8 @@ final class MatchingFiles {
     }
     // The fewest files with rowCount rows, by their bounds in the key's order.
     TreeMap<Long, Long> rowCountsByBound =
-        new TreeMap<>(key.isAscending() ? Comparator.<Long>naturalOrder() : Comparator.<Long>reverseOrder());
+        new TreeMap<>(
+            key.isAscending() ? Comparator.<Long>naturalOrder() : Comparator.<Long>reverseOrder());
     long[] keptCount = {0};
     visitMatchingFiles(
         selector.listCandidates(),
@@ -62,17 +71,21 @@ final class MatchingFiles {
         (entries, index) -> {
           ColumnBounds bounds = entries.getBounds(field, index);
           if ((bounds.mayHaveNulls() && field.isOptional())
-              || !((key.isAscending() ? bounds.max() : bounds.min()) instanceof ScalarValue.LongValue(long bound))) {
+              || !((key.isAscending() ? bounds.max() : bounds.min())
+                  instanceof ScalarValue.LongValue(long bound))) {
             return;
           }
           long liveRowCount = countLiveRows(entries, index);
           rowCountsByBound.merge(bound, liveRowCount, Long::sum);
           keptCount[0] += liveRowCount;
-          while (rowCountsByBound.size() > 1 && keptCount[0] - rowCountsByBound.lastEntry().getValue() >= rowCount) {
+          while (rowCountsByBound.size() > 1
+              && keptCount[0] - rowCountsByBound.lastEntry().getValue() >= rowCount) {
             keptCount[0] -= rowCountsByBound.pollLastEntry().getValue();
           }
         });
-    return rowCountsByBound.isEmpty() || keptCount[0] < rowCount ? OptionalLong.empty() : OptionalLong.of(rowCountsByBound.lastKey());
+    return rowCountsByBound.isEmpty() || keptCount[0] < rowCount
+        ? OptionalLong.empty()
+        : OptionalLong.of(rowCountsByBound.lastKey());
   }
 
   private long countLiveRows(ManifestEntries entries, int fileIndex) {
@@ -83,10 +96,13 @@ final class MatchingFiles {
 
   /** Returns false if it has omitted a file of which only some rows may pass the filter. */
   private boolean visitMatchingFiles(
-      List<Manifest> manifests, List<NestedField> extraFields, ObjIntConsumer<ManifestEntries> visitor) {
+      List<Manifest> manifests,
+      List<NestedField> extraFields,
+      ObjIntConsumer<ManifestEntries> visitor) {
     boolean isComplete = true;
     int partialCount = 0;
-    Iterator<ManifestEntries> loaded = Manifest.streamEntries(manifests, selector.listLoadedFields(extraFields)).iterator();
+    Iterator<ManifestEntries> loaded =
+        Manifest.streamEntries(manifests, selector.listLoadedFields(extraFields)).iterator();
     for (Manifest manifest : manifests) {
       ManifestEntries entries = loaded.next();
       boolean matchesAll = selector.matchesAllRows(manifest);

@@ -1,7 +1,5 @@
 package io.crossdock.catalog;
 
-import java.util.OptionalLong;
-import io.crossdock.plan.SortKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
@@ -10,6 +8,7 @@ import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.scan.ScanInput;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
@@ -446,12 +446,15 @@ public final class TableStore implements ScanPlanner {
 
   @Override
   public OptionalLong findThreshold(PlanNode.TableScan scan, SortKey key, long rowCount) {
-    return findMatchingFiles(scan).map(files -> files.findThreshold(key, rowCount)).orElse(OptionalLong.empty());
+    return findMatchingFiles(scan)
+        .map(files -> files.findThreshold(key, rowCount))
+        .orElse(OptionalLong.empty());
   }
 
   /** Only the metadata of a table's own files is trusted to replace a scan. */
   private Optional<MatchingFiles> findMatchingFiles(PlanNode.TableScan scan) {
-    return scan.source() instanceof ScanSource.IcebergTable source && planInput(scan) instanceof ScanInput.SharedSplits
+    return scan.source() instanceof ScanSource.IcebergTable source
+            && planInput(scan) instanceof ScanInput.SharedSplits
         ? Optional.of(new MatchingFiles(loadTable(source.metadataLocation()), scan))
         : Optional.empty();
   }

@@ -1,8 +1,8 @@
 package io.crossdock.plan;
 
-import java.util.OptionalLong;
 import io.crossdock.plan.scan.ScanInput;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the metadata of scans. Calls can block on I/O. */

@@ -103,7 +103,8 @@ public sealed interface MasterMessage {
    * Changes the split blocks that the worker keeps for this connection. The master tracks them, so
    * a scan needs no request for a missing block.
    */
-  record UpdateSplitCache(long[] evictedBlockIds, List<BlockPart> addedParts) implements MasterMessage {}
+  record UpdateSplitCache(long[] evictedBlockIds, List<BlockPart> addedParts)
+      implements MasterMessage {}
 
   /** The splits of a block that are in the worker's shards, and their indexes in the block. */
   record BlockPart(long blockId, List<Split> splits, int[] indexes) {}
@@ -115,7 +116,8 @@ public sealed interface MasterMessage {
    * @param selections by index in {@code blockIds}, the selected splits of the blocks that are not
    *     read whole, as in {@link java.util.BitSet#toLongArray}
    */
-  record AttachSplits(String jobId, long epoch, int stageId, long[] blockIds, Map<Integer, long[]> selections)
+  record AttachSplits(
+      String jobId, long epoch, int stageId, long[] blockIds, Map<Integer, long[]> selections)
       implements MasterMessage {}
 
   /** Stops an attempt and deletes its output, also if it has finished. No report follows. */

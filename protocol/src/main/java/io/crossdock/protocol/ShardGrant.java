@@ -1,7 +1,8 @@
 package io.crossdock.protocol;
 
-import java.util.List;
 import io.crossdock.plan.Split;
+import java.util.List;
+
 /**
  * Input for an attempt that claims shards. Its output covers exactly the grants that it has got.
  *

@@ -1,11 +1,10 @@
 package io.crossdock.protocol;
 
-import org.jspecify.annotations.Nullable;
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.plan.Split;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The share of a stage's input that one attempt reads.
@@ -43,13 +42,7 @@ public record TaskAssignment(
       int firstPartition,
       int endPartition,
       Map<Integer, ProducerRange> producerRanges) {
-    this(
-        attempt,
-        splits,
-        firstPartition,
-        endPartition,
-        producerRanges,
-        false, 1);
+    this(attempt, splits, firstPartition, endPartition, producerRanges, false, 1);
   }
 
   /** Creates an assignment of at most one key range, whose input has an unknown size. */
@@ -68,7 +61,11 @@ public record TaskAssignment(
         endPartition,
         producerRanges,
         isIsolated,
-        driverCount, 0, List.of(), Map.of(), null);
+        driverCount,
+        0,
+        List.of(),
+        Map.of(),
+        null);
   }
 
   /** Returns the splits of one of the attempt's key ranges, by scan id. */

@@ -1,16 +1,18 @@
 package io.crossdock.worker;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import io.crossdock.execution.operator.MorselQueue;
+import io.crossdock.execution.operator.SequentialSource;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.protocol.ShardGrant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.List;
-import io.crossdock.execution.operator.MorselQueue;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.execution.operator.SequentialSource;
-import io.crossdock.protocol.ShardGrant;
-import io.crossdock.execution.operator.SourceOperator;
 import java.util.function.ToDoubleFunction;
-import static com.google.common.base.Preconditions.checkState;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The input of an attempt that claims shards. It asks for the next grant shortly before the drivers
  * have taken the last morsel, so a slow worker holds little that a replica could have run.
@@ -68,7 +70,6 @@ final class ClaimedMorsels<T> {
     }
   }
 
-  
   private synchronized @Nullable T pollMorsel(int driverIndex, int heldCount, boolean isWaiting) {
     listGrantedMorsels();
     T morsel = null;

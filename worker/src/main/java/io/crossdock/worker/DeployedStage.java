@@ -1,17 +1,16 @@
 package io.crossdock.worker;
 
-import io.crossdock.protocol.AttemptId;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.execution.join.SharedJoinBuilds;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.StartStage;
-import io.crossdock.protocol.WorkerMessage.InputLost;
+import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stage on this worker: its latest deployment and the join builds that its tasks share. The

@@ -1,16 +1,17 @@
 package io.crossdock.worker;
 
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.scan.SplitBlock;
+import io.crossdock.plan.scan.SplitSelection;
+import io.crossdock.protocol.MasterMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.crossdock.protocol.MasterMessage;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.plan.scan.SplitBlock;
-import io.crossdock.plan.scan.SplitSelection;
+
 /**
  * This worker's parts of one master's split blocks. That master decides what is added and evicted.
  * Not thread-safe.

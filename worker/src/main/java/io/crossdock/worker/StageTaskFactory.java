@@ -1,12 +1,10 @@
 package io.crossdock.worker;
 
-import java.util.function.Function;
 import io.crossdock.execution.join.CachedJoinBuild;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Operator;
-import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.pipeline.FragmentFactory;
 import io.crossdock.execution.pipeline.PlanCompiler;
@@ -26,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -93,13 +92,18 @@ final class StageTaskFactory implements TaskOperatorFactory {
         : source;
   }
 
-  /** Returns the rows that {@code scanFactory} produces from this driver's input of {@code scan}. */
-  private SourceOperator scanMorsels(PlanNode.TableScan scan, Function<MorselSource, SourceOperator> scanFactory) {
+  /**
+   * Returns the rows that {@code scanFactory} produces from this driver's input of {@code scan}.
+   */
+  private SourceOperator scanMorsels(
+      PlanNode.TableScan scan, Function<MorselSource, SourceOperator> scanFactory) {
     if (scan.isReplicated()) {
-      return scanFactory.apply(MorselSource.ofSplits(stage.replicatedSplits().getOrDefault(scan.scanId(), List.of())));
+      return scanFactory.apply(
+          MorselSource.ofSplits(stage.replicatedSplits().getOrDefault(scan.scanId(), List.of())));
     }
     if (fragmentMorsels != null) {
-      return scanFactory.apply(fragmentMorsels.getOrDefault(scan.scanId(), MorselSource.ofSplits(List.of())));
+      return scanFactory.apply(
+          fragmentMorsels.getOrDefault(scan.scanId(), MorselSource.ofSplits(List.of())));
     }
     SourceOperator shared = task.morsels.tryScanMorsels(scan.scanId(), driverIndex, scanFactory);
     if (shared != null) {
@@ -121,7 +125,10 @@ final class StageTaskFactory implements TaskOperatorFactory {
             : ranges.restrictScan(scan, partitions.first());
     return exchanges.removeCopiedRows(
         new CountingSource(
-            scanMorsels(scan, morsels -> worker.connectors().createScan(restricted, morsels, runtimeFilters, context)),
+            scanMorsels(
+                scan,
+                morsels ->
+                    worker.connectors().createScan(restricted, morsels, runtimeFilters, context)),
             inputRowCount));
   }
 

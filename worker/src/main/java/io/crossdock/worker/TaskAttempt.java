@@ -1,7 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.plan.PlanNode;
-import io.crossdock.protocol.ShardGrant;
 import com.google.common.collect.Streams;
 import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentId;
@@ -13,8 +11,10 @@ import io.crossdock.execution.scheduler.TaskGroup;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.execution.shuffle.SegmentSpillFile;
 import io.crossdock.plan.OperatorMetrics;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.PartitionSizes;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
@@ -177,7 +177,12 @@ final class TaskAttempt {
     TaskMetrics metrics = getMetrics();
     String prefix = getWorkloadClass().name().toLowerCase(Locale.ROOT);
     Counter.forName(prefix + "_task_count").add(1);
-    Counter.forName(prefix + (stage.message.stage().getScans().stream().allMatch(PlanNode.TableScan::isReplicated) ? "_shuffle_wait_us" : "_scan_wait_us"))
+    Counter.forName(
+            prefix
+                + (stage.message.stage().getScans().stream()
+                        .allMatch(PlanNode.TableScan::isReplicated)
+                    ? "_shuffle_wait_us"
+                    : "_scan_wait_us"))
         .add(metrics.blockedNanos() / drivers.size() / 1000);
     Counter.forName(prefix + "_cpu_wait_us")
         .add(

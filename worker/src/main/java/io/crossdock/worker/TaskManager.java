@@ -1,17 +1,17 @@
 package io.crossdock.worker;
 
-import io.crossdock.protocol.MasterMessage;
-import io.crossdock.protocol.ShardGrant;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.scheduler.TaskGroup;
 import io.crossdock.plan.CpuShare;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.AddCommits;
 import io.crossdock.protocol.MasterMessage.AdoptJob;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.MasterMessage.RunningTask;
 import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
@@ -141,7 +141,8 @@ final class TaskManager {
 
   synchronized void attachSplits(MasterMessage.AttachSplits message, Connection master) {
     Job job = jobs.get(message.jobId());
-    DeployedStage stage = job == null || job.epoch != message.epoch() ? null : job.stages.get(message.stageId());
+    DeployedStage stage =
+        job == null || job.epoch != message.epoch() ? null : job.stages.get(message.stageId());
     if (stage != null) {
       stage.attachedSplits = splitCaches.getOrDefault(master, new SplitCache()).findInput(message);
     }

@@ -1,32 +1,33 @@
 package io.crossdock.worker;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.function.Function;
-import io.crossdock.execution.operator.SequentialSource;
-import io.crossdock.protocol.ShardGrant;
-import io.crossdock.plan.scan.ShardSet;
-import io.crossdock.execution.operator.SourceOperator;
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.execution.operator.DriverGroup;
 import io.crossdock.execution.operator.MorselQueue;
 import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.ScanMorsel;
+import io.crossdock.execution.operator.SequentialSource;
+import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.protocol.CommitList;
 import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskCommit;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.worker.context.Connectors;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,11 +60,21 @@ final class TaskMorsels {
 
   private final @Nullable ClaimedMorsels<PartitionRange> claimedPartitions;
 
-  TaskMorsels(Connectors connectors, DeployedStage stage, StartStage message, TaskAssignment assignment, int maxDriverCount) {
+  TaskMorsels(
+      Connectors connectors,
+      DeployedStage stage,
+      StartStage message,
+      TaskAssignment assignment,
+      int maxDriverCount) {
     PlanNode root = stage.root;
     ShardGrant grant = assignment.firstGrant();
     PlanNode.TableScan dividedScan =
-        grant == null ? null : message.stage().getScans().stream().filter(scan -> !scan.isReplicated()).findAny().orElse(null);
+        grant == null
+            ? null
+            : message.stage().getScans().stream()
+                .filter(scan -> !scan.isReplicated())
+                .findAny()
+                .orElse(null);
     Runnable claimSender = () -> stage.sendClaim(assignment.attempt());
     claimedSplits =
         grant == null || dividedScan == null
@@ -77,7 +88,12 @@ final class TaskMorsels {
     claimedPartitions =
         grant == null || dividedScan != null
             ? null
-            : new ClaimedMorsels<>(grant, next -> listPartitions(assignment, next), _ -> 1, maxDriverCount, claimSender);
+            : new ClaimedMorsels<>(
+                grant,
+                next -> listPartitions(assignment, next),
+                _ -> 1,
+                maxDriverCount,
+                claimSender);
     // A written file has adjacent rows of its source, which keeps its bounds narrow.
     allowsStealing = !(root instanceof PlanNode.TableWrite);
     Map<Integer, List<ScanMorsel>> morselsByScanId = new HashMap<>();
@@ -91,7 +107,11 @@ final class TaskMorsels {
     }
     holderCount = countHolders(message, assignment);
     // A morsel must fit one core's memory, also if fewer drivers run than were assigned.
-    partitions = claimedPartitions != null ? List.of() : dividePartitions(message, assignment, Math.max(maxDriverCount, assignment.driverCount()));
+    partitions =
+        claimedPartitions != null
+            ? List.of()
+            : dividePartitions(
+                message, assignment, Math.max(maxDriverCount, assignment.driverCount()));
     int morselCount =
         Math.max(partitions.size(), morselsByScanId.values().stream().mapToInt(List::size).sum());
     driverCount = grant != null ? maxDriverCount : Math.min(maxDriverCount, morselCount);
@@ -119,7 +139,8 @@ final class TaskMorsels {
   private static List<PartitionRange> listPartitions(TaskAssignment assignment, ShardGrant grant) {
     int partitionsPerShard = assignment.endPartition() / grant.shardCount();
     return Arrays.stream(grant.shards())
-        .flatMap(shard -> IntStream.range(shard * partitionsPerShard, (shard + 1) * partitionsPerShard))
+        .flatMap(
+            shard -> IntStream.range(shard * partitionsPerShard, (shard + 1) * partitionsPerShard))
         .mapToObj(partition -> new PartitionRange(partition, partition + 1))
         .toList();
   }
@@ -217,20 +238,25 @@ final class TaskMorsels {
   @Nullable SourceOperator tryScanMorsels(
       int scanId, int driverIndex, Function<MorselSource, SourceOperator> scanFactory) {
     if (claimedSplits != null) {
-      return claimedSplits.repeatSource(driverIndex, poller -> scanFactory.apply(poller::pollMorsel));
+      return claimedSplits.repeatSource(
+          driverIndex, poller -> scanFactory.apply(poller::pollMorsel));
     }
     MorselQueue<ScanMorsel> queue = queuesByScanId.get(scanId);
     return queue == null
         ? null
-        : scanFactory.apply((heldCount, isWaiting) -> queue.pollMorsel(driverIndex, heldCount, isWaiting));
+        : scanFactory.apply(
+            (heldCount, isWaiting) -> queue.pollMorsel(driverIndex, heldCount, isWaiting));
   }
 
   boolean isPartitionRoot(PlanNode node) {
     return node == partitionRoot;
   }
 
-  /** Returns the rows of a source from {@code sourceFactory} for each morsel that the driver takes. */
-  SourceOperator repeatForPartitions(int driverIndex, Function<PartitionRange, SourceOperator> sourceFactory) {
+  /**
+   * Returns the rows of a source from {@code sourceFactory} for each morsel that the driver takes.
+   */
+  SourceOperator repeatForPartitions(
+      int driverIndex, Function<PartitionRange, SourceOperator> sourceFactory) {
     Function<ClaimedMorsels.Poller<PartitionRange>, SourceOperator> sequenceFactory =
         poller ->
             new SequentialSource() {

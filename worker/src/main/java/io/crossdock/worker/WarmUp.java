@@ -4,7 +4,6 @@ import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.exchange.Replication;
-import io.crossdock.exchange.SegmentLostException;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;

@@ -316,7 +316,8 @@ public final class WorkerServer implements AutoCloseable {
       case StartStage stage -> tasks.startStage(stage, master);
       case MasterMessage.AddCommits commits -> tasks.addCommits(commits);
       case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
-      case MasterMessage.GrantShards(AttemptId attempt, ShardGrant grant) -> tasks.addGrant(attempt, grant);
+      case MasterMessage.GrantShards(AttemptId attempt, ShardGrant grant) ->
+          tasks.addGrant(attempt, grant);
       case MasterMessage.UpdateSplitCache update -> tasks.updateSplitCache(update, master);
       case MasterMessage.AttachSplits splits -> tasks.attachSplits(splits, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);

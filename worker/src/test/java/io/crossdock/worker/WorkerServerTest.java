@@ -248,7 +248,8 @@ class WorkerServerTest {
             1,
             inputMegabytes << 20,
             List.of(),
-            Map.of(), null);
+            Map.of(),
+            null);
     consumer.send(Lane.CONTROL, new StartTasks(List.of(task)));
 
     assertThat(master.takeReport(TaskFinished.class).metrics().outputRowCount()).isEqualTo(10_000);

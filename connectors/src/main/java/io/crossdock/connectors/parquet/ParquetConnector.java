@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import java.util.function.BiFunction;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.Connector;
 import io.crossdock.connectors.cache.BlobCache;
@@ -25,6 +24,7 @@ import io.crossdock.vector.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -132,7 +132,8 @@ public final class ParquetConnector implements Connector {
   public @Nullable SourceOperator tryReuseAggregates(
       PlanNode.Aggregate node,
       Map<Integer, List<Split>> replicatedSplits,
-      BiFunction<PlanNode.TableScan, Function<MorselSource, SourceOperator>, SourceOperator> morselScanner,
+      BiFunction<PlanNode.TableScan, Function<MorselSource, SourceOperator>, SourceOperator>
+          morselScanner,
       FragmentFactory fragmentFactory,
       OperatorContext context) {
     EvaluationContext evaluation = context.getEvaluationContext();
@@ -156,7 +157,13 @@ public final class ParquetConnector implements Connector {
               fragment.scan(),
               morsels ->
                   new AggregateReuseSource(
-                      fragment, template, morsels, fragmentFactory, aggregateCache, new ConjunctProver(fragment, cache), context)));
+                      fragment,
+                      template,
+                      morsels,
+                      fragmentFactory,
+                      aggregateCache,
+                      new ConjunctProver(fragment, cache),
+                      context)));
     }
     return isWorthwhile ? SequentialSource.concatenate(sources) : null;
   }

@@ -1,11 +1,11 @@
 package io.crossdock.plan.scan;
 
-import java.util.stream.IntStream;
 import com.google.common.math.LongMath;
 import io.crossdock.plan.Split;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
  * The splits of one manifest, which all scans share while the manifest and its deletion vectors are

@@ -1,26 +1,27 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.base.Suppliers;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.PlacementMap;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.scan.SplitSelection;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.ShardGrant;
+import io.crossdock.rpc.EncodedMessage;
+import io.crossdock.scheduler.membership.LiveWorker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import io.crossdock.rpc.EncodedMessage;
 import java.util.HashMap;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.List;
-import io.crossdock.scheduler.membership.LiveWorker;
 import java.util.Map;
-import io.crossdock.protocol.MasterMessage;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.protocol.ShardGrant;
-import io.crossdock.plan.Split;
-import io.crossdock.plan.scan.SplitSelection;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** The divided scan of a stage whose workers claim shards, and the splits of their grants. */
 final class ClaimedScan {
   /** Opening a split takes about as long as scanning this many rows. */
@@ -46,7 +47,12 @@ final class ClaimedScan {
 
   /** {@code excludedOrdinals} are the splits of the scan's input that other tasks read. */
   ClaimedScan(
-      JobSpec job, int stageId, int scanId, Collection<Integer> excludedOrdinals, PlacementMap map, List<LiveWorker> workers) {
+      JobSpec job,
+      int stageId,
+      int scanId,
+      Collection<Integer> excludedOrdinals,
+      PlacementMap map,
+      List<LiveWorker> workers) {
     this.scanId = scanId;
     this.map = map;
     ScanInput input = job.plan().getInput(scanId);
@@ -55,12 +61,16 @@ final class ClaimedScan {
     overheadRowCount = getOverheadRowCount(job.plan());
     workerIndexes =
         Suppliers.memoize(() ->
-            IntStream.range(0, map.workerNames().size()).boxed().collect(Collectors.toMap(map.workerNames()::get, index -> index)));
-    long blockSplitCount = selections.stream().mapToLong(selection -> selection.block().getSplits().size()).sum();
+            IntStream.range(0, map.workerNames().size())
+                .boxed()
+                .collect(Collectors.toMap(map.workerNames()::get, index -> index)));
+    long blockSplitCount =
+        selections.stream().mapToLong(selection -> selection.block().getSplits().size()).sum();
     boolean isCached =
         input instanceof ScanInput.SharedSplits
             && splitCount > MAX_SENT_SPLIT_COUNT
-            && Math.min(2, workers.size()) * blockSplitCount <= workers.stream().mapToLong(SplitCacheMirror::getMaxSplitCount).sum();
+            && Math.min(2, workers.size()) * blockSplitCount
+                <= workers.stream().mapToLong(SplitCacheMirror::getMaxSplitCount).sum();
     attachment = isCached ? Suppliers.memoize(() -> encodeAttachment(job, stageId)) : null;
   }
 
@@ -73,7 +83,8 @@ final class ClaimedScan {
     return input.estimateRowCount() + input.countSplits() * getOverheadRowCount(plan);
   }
 
-  private static List<SplitSelection> excludeSplits(List<SplitSelection> selections, Collection<Integer> ordinals) {
+  private static List<SplitSelection> excludeSplits(
+      List<SplitSelection> selections, Collection<Integer> ordinals) {
     List<SplitSelection> remaining = new ArrayList<>(selections);
     int firstOrdinal = 0;
     for (int index = 0; index < selections.size() && !ordinals.isEmpty(); index++) {
@@ -101,8 +112,11 @@ final class ClaimedScan {
         partialSelections.put(index, indexes.toLongArray());
       }
     }
-    long[] blockIds = selections.stream().mapToLong(selection -> selection.block().getId()).toArray();
-    return EncodedMessage.of(new MasterMessage.AttachSplits(job.jobId(), job.getEpoch(), stageId, blockIds, partialSelections));
+    long[] blockIds =
+        selections.stream().mapToLong(selection -> selection.block().getId()).toArray();
+    return EncodedMessage.of(
+        new MasterMessage.AttachSplits(
+            job.jobId(), job.getEpoch(), stageId, blockIds, partialSelections));
   }
 
   long[] computeWeights() {
@@ -113,7 +127,9 @@ final class ClaimedScan {
 
   /** Bounds the splits that a worker has to hold for each queued task. */
   long chooseMaxGrantWeight(long totalWeight) {
-    return attachment != null ? Long.MAX_VALUE : Math.ceilDiv(totalWeight, splitCount) * MAX_SENT_SPLIT_COUNT;
+    return attachment != null
+        ? Long.MAX_VALUE
+        : Math.ceilDiv(totalWeight, splitCount) * MAX_SENT_SPLIT_COUNT;
   }
 
   /** Follows the stage's deployment on {@code worker}. */
@@ -125,7 +141,9 @@ final class ClaimedScan {
   }
 
   private int findCachingIndex(WorkerSlots worker) {
-    return attachment == null ? PlacementMap.NONE : workerIndexes.get().getOrDefault(worker.getWorker().name(), PlacementMap.NONE);
+    return attachment == null
+        ? PlacementMap.NONE
+        : workerIndexes.get().getOrDefault(worker.getWorker().name(), PlacementMap.NONE);
   }
 
   ShardGrant createGrant(int[] shards, WorkerSlots worker, boolean isLast) {
@@ -133,12 +151,15 @@ final class ClaimedScan {
     IntPredicate isCached =
         shard ->
             workerIndex != PlacementMap.NONE
-                && (map.firstReplicas()[shard] == workerIndex || map.secondReplicas()[shard] == workerIndex);
+                && (map.firstReplicas()[shard] == workerIndex
+                    || map.secondReplicas()[shard] == workerIndex);
     int[] cachedShards = Arrays.stream(shards).filter(isCached).toArray();
     return new ShardGrant(
         map.getShardCount(),
         cachedShards,
-        cachedShards.length == shards.length ? List.of() : listSplits(Arrays.stream(shards).filter(isCached.negate())),
+        cachedShards.length == shards.length
+            ? List.of()
+            : listSplits(Arrays.stream(shards).filter(isCached.negate())),
         isLast);
   }
 
@@ -146,7 +167,8 @@ final class ClaimedScan {
   private List<Split> listSplits(IntStream shards) {
     SplitIndex index = splitIndex.get();
     return shards
-        .flatMap(shard -> Arrays.stream(index.ordinals(), index.offsets()[shard], index.offsets()[shard + 1]))
+        .flatMap(shard ->
+            Arrays.stream(index.ordinals(), index.offsets()[shard], index.offsets()[shard + 1]))
         .sorted()
         .mapToObj(index.splits()::get)
         .toList();
@@ -155,7 +177,10 @@ final class ClaimedScan {
   private SplitIndex indexSplits() {
     int[] shards =
         selections.stream()
-            .flatMapToInt(selection -> selection.streamIndexes().map(index -> map.findShard(selection.block().getPlacementHash(index))))
+            .flatMapToInt(selection ->
+                selection
+                    .streamIndexes()
+                    .map(index -> map.findShard(selection.block().getPlacementHash(index))))
             .toArray();
     int[] offsets = new int[map.getShardCount() + 1];
     for (int shard : shards) {

@@ -240,13 +240,16 @@ final class JobCoordinator {
     if (oldest.worker() != sender && oldest.isStalled()) {
       workers.excludeWorker(oldest.worker());
     }
-    
+
     StageRun stage = stages.get(report.attempt().stageId());
     int endTaskIndex = stage.getEndTaskIndex();
     boolean hadIsolatedTasks = stage.hasIsolatedTasks();
-    for (LateTasks.Finished committed : stage.finishAttempt(task, requireNonNull(task.findAttemptOn(sender)), report)) {
+    for (LateTasks.Finished committed :
+        stage.finishAttempt(task, requireNonNull(task.findAttemptOn(sender)), report)) {
       statistics.recordFinishedAttempt(
-          committed.report().attempt(), committed.report().metrics(), committed.worker().getWorker().name());
+          committed.report().attempt(),
+          committed.report().metrics(),
+          committed.worker().getWorker().name());
     }
     stage.lateTasks.recordProgress(statistics.getElapsedNanos(stage));
     if (hadIsolatedTasks || stage.getEndTaskIndex() != endTaskIndex) {
@@ -418,7 +421,8 @@ final class JobCoordinator {
     for (StageRun stage : stages) {
       if (stage.isNeeded
           && stage.hasCompleteInputs()
-          && stage.lateTasks.repeatLateTasks(statistics.getElapsedNanos(stage), budgets, workers.getLiveWorkers().size())) {
+          && stage.lateTasks.repeatLateTasks(
+              statistics.getElapsedNanos(stage), budgets, workers.getLiveWorkers().size())) {
         dispatcher.requestDispatch();
       }
       if (stage.copyInputs != null

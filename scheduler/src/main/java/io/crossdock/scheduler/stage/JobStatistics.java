@@ -178,6 +178,8 @@ final class JobStatistics {
   }
 
   private static long countFinishedTasks(StageRun stage) {
-    return stage.isNeeded ? stage.getCommittedCount() - stage.countVoidTasks() : stage.countReportedTasks();
+    return stage.isNeeded
+        ? stage.getCommittedCount() - stage.countVoidTasks()
+        : stage.countReportedTasks();
   }
 }

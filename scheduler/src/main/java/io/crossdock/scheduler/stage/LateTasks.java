@@ -1,15 +1,16 @@
 package io.crossdock.scheduler.stage;
 
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.WorkloadClass;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.crossdock.protocol.MasterMessage;
-import io.crossdock.rpc.NodeAddress;
 import java.util.Set;
-import io.crossdock.protocol.WorkerMessage;
-import io.crossdock.vector.WorkloadClass;
+
 /**
  * Repeats the last running tasks of a query's stage in pieces on other workers. Either a task or
  * all its pieces are committed, whichever finish first; the others become void. A piece that has
@@ -26,7 +27,11 @@ final class LateTasks {
   private static final long MIN_DELAY_NANOS = 30_000_000;
 
   /** The report of an attempt that has ended, and the holders of its replica. */
-  record Finished(Task task, WorkerSlots worker, WorkerMessage.TaskFinished report, List<NodeAddress> replicaHolders) {}
+  record Finished(
+      Task task,
+      WorkerSlots worker,
+      WorkerMessage.TaskFinished report,
+      List<NodeAddress> replicaHolders) {}
 
   private record Race(Task original, List<Task> pieces, Map<Task, Finished> finishedPieces) {}
 
@@ -46,7 +51,8 @@ final class LateTasks {
   /** Call after commits. {@code elapsedNanos} counts from the completion of the stage's inputs. */
   void recordProgress(long elapsedNanos) {
     int uncommittedCount = run.tasks.size() - run.getCommittedCount() - racesByTask.size();
-    if (uncommittedCount > run.countUsedWorkers() / WORKERS_PER_LATE_TASK || run.hasUnstartedTasks()) {
+    if (uncommittedCount > run.countUsedWorkers() / WORKERS_PER_LATE_TASK
+        || run.hasUnstartedTasks()) {
       quorumNanos = racesByTask.isEmpty() ? -1 : quorumNanos;
     } else if (quorumNanos < 0) {
       quorumNanos = elapsedNanos;
@@ -64,7 +70,10 @@ final class LateTasks {
     }
     boolean hasNewPieces = false;
     for (Task task : List.copyOf(run.tasks)) {
-      if (task.attempts.size() == 1 && budgets.allowsHedges() && TaskDivider.isDivisible(run, task) && repeatedTasks.add(task)) {
+      if (task.attempts.size() == 1
+          && budgets.allowsHedges()
+          && TaskDivider.isDivisible(run, task)
+          && repeatedTasks.add(task)) {
         List<Task> pieces = TaskDivider.addPieces(job, run, task, workerCount);
         if (!pieces.isEmpty()) {
           startRace(new Race(task, pieces, new LinkedHashMap<>()));
@@ -119,8 +128,12 @@ final class LateTasks {
     Race race = racesByTask.get(task);
     if (race != null) {
       forgetRace(race);
-      race.finishedPieces().values()
-          .forEach(finished -> finished.worker().sendMessage(new MasterMessage.CancelTask(finished.report().attempt())));
+      race.finishedPieces()
+          .values()
+          .forEach(finished ->
+              finished
+                  .worker()
+                  .sendMessage(new MasterMessage.CancelTask(finished.report().attempt())));
       race.pieces().forEach(run::voidTask);
     }
   }

@@ -98,7 +98,11 @@ final class LayoutChooser {
               ? sizer.createSampleTasks(job.plan(), run.dividedScanIds.getFirst(), run.rowLimit)
               : List.of();
       run.claims =
-          StageClaims.ofScan(job, run, workers, samples.stream().map(task -> task.splits().getFirst().splitIndex()).toList());
+          StageClaims.ofScan(
+              job,
+              run,
+              workers,
+              samples.stream().map(task -> task.splits().getFirst().splitIndex()).toList());
       return new StageLayout(samples);
     }
     RangePartitioning ranges = run.stage.ranges();

@@ -79,7 +79,15 @@ public final class QueryScheduler implements Membership.Listener {
    * same id, which is of an older epoch, is abandoned.
    */
   public RunningJob submitJob(JobSpec spec) {
-    JobMailbox mailbox = new JobMailbox(spec, budgets, copyInventory, this::getPlacementMap, executor, nanoClock, this::removeJob);
+    JobMailbox mailbox =
+        new JobMailbox(
+            spec,
+            budgets,
+            copyInventory,
+            this::getPlacementMap,
+            executor,
+            nanoClock,
+            this::removeJob);
     JobMailbox previous;
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> current = workers;
@@ -134,7 +142,11 @@ public final class QueryScheduler implements Membership.Listener {
   /** Advances the time of the workers' health and of all jobs. */
   public void handleTick() {
     synchronized (this) {
-      WorkerSpeed.markSlowWorkers(workers.values().stream().filter(WorkerSlots::isActive).map(WorkerSlots::getSpeed).toList());
+      WorkerSpeed.markSlowWorkers(
+          workers.values().stream()
+              .filter(WorkerSlots::isActive)
+              .map(WorkerSlots::getSpeed)
+              .toList());
       boolean hasMoreWorkers = Suspicion.updateSuspicions(workers.values(), isStarved());
       boolean isDiskShort = workers.values().stream().anyMatch(WorkerSlots::isDiskShort);
       enqueueForAllJobs(job -> {
@@ -276,7 +288,8 @@ public final class QueryScheduler implements Membership.Listener {
     switch (message) {
       case TaskFinished report ->
           postReport(report.attempt(), job -> job.handleTaskFinished(report, worker));
-      case WorkerMessage.ClaimShards(AttemptId attempt) -> postReport(attempt, job -> job.handleClaim(attempt, worker));
+      case WorkerMessage.ClaimShards(AttemptId attempt) ->
+          postReport(attempt, job -> job.handleClaim(attempt, worker));
       case TaskFailed report ->
           postReport(report.attempt(), job -> job.handleTaskFailed(report, worker));
       case InputLost report ->

@@ -1,11 +1,12 @@
 package io.crossdock.scheduler.stage;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.stream.IntStream;
-import java.util.List;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.crossdock.plan.scan.PlacementMap;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /** The shards of each worker of a placement map, which all stages on that map share. Immutable. */
 final class ReplicaIndex {
   private static final LoadingCache<PlacementMap, ReplicaIndex> INDEXES =
@@ -26,7 +27,8 @@ final class ReplicaIndex {
   }
 
   private static int[][] groupShards(int[] replicas, int workerCount) {
-    List<IntStream.Builder> groups = Stream.generate(IntStream::builder).limit(workerCount).toList();
+    List<IntStream.Builder> groups =
+        Stream.generate(IntStream::builder).limit(workerCount).toList();
     for (int shard = 0; shard < replicas.length; shard++) {
       if (replicas[shard] != PlacementMap.NONE) {
         groups.get(replicas[shard]).add(shard);

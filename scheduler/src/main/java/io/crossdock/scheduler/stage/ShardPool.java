@@ -1,6 +1,9 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.function.Predicate;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.ImmutableIntArray;
+import io.crossdock.plan.scan.PlacementMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,14 +13,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.scan.PlacementMap;
-import static java.util.Objects.requireNonNull;
-import com.google.common.primitives.ImmutableIntArray;
 
 /**
- * The unclaimed shards of a stage, and the choice of those that a worker gets next. A worker's speed
- * is only what its claims in this stage show. See journal/claims.md.
+ * The unclaimed shards of a stage, and the choice of those that a worker gets next. A worker's
+ * speed is only what its claims in this stage show. See journal/claims.md.
  *
  * <p>A shard's owner is its first available replica. The other replica takes it if the owner would
  * finish much later, or once it has no shard of its own. Any worker takes a shard without an owner.
@@ -125,7 +126,8 @@ final class ShardPool {
     Map<String, WorkerSlots> byName = new HashMap<>();
     for (WorkerSlots worker : available) {
       byName.put(worker.getWorker().name(), worker);
-      claimantsByName.computeIfAbsent(worker.getWorker().name(), _ -> new Claimant(new int[0], new int[0]));
+      claimantsByName.computeIfAbsent(
+          worker.getWorker().name(), _ -> new Claimant(new int[0], new int[0]));
     }
     boolean hasChanged = false;
     long replicaCoreCount = 0;
@@ -138,11 +140,14 @@ final class ShardPool {
         claimant.worker = worker;
         claimant.coreCount = worker == null ? 1 : worker.getWorker().coreCount();
       }
-      replicaCoreCount += worker == null || claimant.firstShards.length == 0 ? 0 : claimant.coreCount;
+      replicaCoreCount +=
+          worker == null || claimant.firstShards.length == 0 ? 0 : claimant.coreCount;
     }
     // A new worker gets little until its shards are filled.
     coreCount =
-        replicaCoreCount > 0 ? replicaCoreCount : available.stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
+        replicaCoreCount > 0
+            ? replicaCoreCount
+            : available.stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
     if (hasChanged) {
       assignOwners();
     }
@@ -175,7 +180,9 @@ final class ShardPool {
   }
 
   private @Nullable Claimant findAvailable(int replicaIndex) {
-    return replicaIndex == PlacementMap.NONE || replicas[replicaIndex].worker == null ? null : replicas[replicaIndex];
+    return replicaIndex == PlacementMap.NONE || replicas[replicaIndex].worker == null
+        ? null
+        : replicas[replicaIndex];
   }
 
   private @Nullable Claimant findOwner(int shard) {
@@ -186,7 +193,10 @@ final class ShardPool {
   /** Returns an available replica of {@code shard} other than {@code excluded}. */
   @Nullable WorkerSlots findOtherReplica(int shard, WorkerSlots excluded) {
     Claimant owner = findOwner(shard);
-    Claimant other = owner != null && owner.worker == excluded ? findAvailable(map.secondReplicas()[shard]) : owner;
+    Claimant other =
+        owner != null && owner.worker == excluded
+            ? findAvailable(map.secondReplicas()[shard])
+            : owner;
     return other == null || other.worker == excluded ? null : other.worker;
   }
 
@@ -211,7 +221,10 @@ final class ShardPool {
     return totalWeight;
   }
 
-  /** Returns the weight of the unclaimed shards that the available {@code worker} is expected to run. */
+  /**
+   * Returns the weight of the unclaimed shards that the available {@code worker} is expected to
+   * run.
+   */
   long estimateBacklog(WorkerSlots worker) {
     Claimant claimant = getClaimant(worker);
     return Math.max(claimant.backlog, remainingWeight * claimant.coreCount / coreCount);
@@ -251,7 +264,8 @@ final class ShardPool {
   int[] continueAttempt(WorkerSlots worker, long timeNanos) {
     nowNanos = timeNanos;
     Claimant claimant = getClaimant(worker);
-    setRate(claimant, (double) claimant.attemptWeight / Math.max(1, timeNanos - claimant.startNanos));
+    setRate(
+        claimant, (double) claimant.attemptWeight / Math.max(1, timeNanos - claimant.startNanos));
     return takeShards(claimant, false);
   }
 
@@ -261,7 +275,8 @@ final class ShardPool {
   }
 
   private void setRate(Claimant claimant, double rate) {
-    ratedCoreCount += (long) claimant.coreCount * ((rate > 0 ? 1 : 0) - (claimant.rate > 0 ? 1 : 0));
+    ratedCoreCount +=
+        (long) claimant.coreCount * ((rate > 0 ? 1 : 0) - (claimant.rate > 0 ? 1 : 0));
     totalRate += rate - claimant.rate;
     claimant.rate = rate;
   }
@@ -275,18 +290,22 @@ final class ShardPool {
     double rate = claimant.rate > 0 ? claimant.rate : getMeanRate(claimant);
     return claimant.attemptWeight == 0 || ratedCoreCount == 0
         ? rate
-        : Math.min(rate, (double) claimant.attemptWeight / Math.max(1, nowNanos - claimant.startNanos));
+        : Math.min(
+            rate, (double) claimant.attemptWeight / Math.max(1, nowNanos - claimant.startNanos));
   }
 
   /** Returns the nanoseconds in which {@code claimant} would run its backlog and {@code weight}. */
   private double estimateNanos(Claimant claimant, long weight) {
-    return claimant.isRetired ? Double.POSITIVE_INFINITY : (double) (claimant.backlog + weight) / estimateRate(claimant);
+    return claimant.isRetired
+        ? Double.POSITIVE_INFINITY
+        : (double) (claimant.backlog + weight) / estimateRate(claimant);
   }
 
   /** Returns whether the claimant's backlog would end long after a balanced stage. */
   private boolean isLate(Claimant claimant) {
     double meanBacklog = (double) remainingWeight * claimant.coreCount / (double) coreCount;
-    return ratedCoreCount > 0 && estimateNanos(claimant, 0) > MAX_BACKLOG_RATIO * meanBacklog / getMeanRate(claimant);
+    return ratedCoreCount > 0
+        && estimateNanos(claimant, 0) > MAX_BACKLOG_RATIO * meanBacklog / getMeanRate(claimant);
   }
 
   private long chooseGrantWeight(Claimant claimant) {
@@ -299,7 +318,10 @@ final class ShardPool {
             : Math.min(
                 (double) remainingWeight * coreFraction * speed * REMAINING_WORK_FRACTION,
                 Math.min(2.0 * claimant.lastGrantWeight, share / MAX_GRANT_DIVISOR));
-    double minWeight = Math.max((double) minWeightPerCore * claimant.coreCount, Math.min(1, speed) * share / MIN_GRANT_DIVISOR);
+    double minWeight =
+        Math.max(
+            (double) minWeightPerCore * claimant.coreCount,
+            Math.min(1, speed) * share / MIN_GRANT_DIVISOR);
     return Math.min(maxGrantWeight, (long) Math.max(weight, minWeight));
   }
 
@@ -362,7 +384,8 @@ final class ShardPool {
           if (isFull(shard)) {
             return;
           } else if (owner == claimant
-              || (ratedCoreCount > 0 && estimateNanos(owner, 0) > toleratedNanos + (double) weights[shard] / rate)) {
+              || (ratedCoreCount > 0
+                  && estimateNanos(owner, 0) > toleratedNanos + (double) weights[shard] / rate)) {
             addShard(shard);
           }
         }
@@ -373,7 +396,9 @@ final class ShardPool {
       }
     }
 
-    /** Leaves a shard to its second replica if that would finish it sooner, after its own backlog. */
+    /**
+     * Leaves a shard to its second replica if that would finish it sooner, after its own backlog.
+     */
     void addFirstShards(Predicate<@Nullable Claimant> acceptsSecond) {
       for (int index = claimant.cursor; index < claimant.firstShards.length; index++) {
         int shard = claimant.firstShards[index];

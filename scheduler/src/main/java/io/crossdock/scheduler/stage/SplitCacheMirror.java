@@ -1,23 +1,24 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.crossdock.rpc.EncodedMessage;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import io.crossdock.rpc.Lane;
-import java.util.LinkedHashMap;
-import java.util.List;
-import io.crossdock.scheduler.membership.LiveWorker;
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
-import java.util.Map;
-import io.crossdock.protocol.MasterMessage;
 import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.plan.scan.SplitBlock;
 import io.crossdock.plan.scan.SplitSelection;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.rpc.EncodedMessage;
+import io.crossdock.rpc.Lane;
+import io.crossdock.scheduler.membership.LiveWorker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+import java.util.stream.IntStream;
+
 /**
  * The split blocks of which one worker has its part from this master. A block is sent once, and
  * later scans only name it. Thread-safe.
@@ -53,7 +54,10 @@ final class SplitCacheMirror {
    * MasterMessage.AttachSplits}. No other job's eviction comes between the two.
    */
   synchronized void attachSplits(
-      List<SplitSelection> selections, EncodedMessage attachment, PlacementMap map, int workerIndex) {
+      List<SplitSelection> selections,
+      EncodedMessage attachment,
+      PlacementMap map,
+      int workerIndex) {
     long[] blockIds = ((MasterMessage.AttachSplits) attachment.message()).blockIds();
     ReplicaIndex index = ReplicaIndex.getIndex(map);
     List<Long> evictedIds = new ArrayList<>();
@@ -71,7 +75,10 @@ final class SplitCacheMirror {
       List<MasterMessage.BlockPart> parts = addMissingParts(selections);
       evictBlocks(getMaxSplitCount(worker), blockIds.length, evictedIds);
       if (!parts.isEmpty() || !evictedIds.isEmpty()) {
-        worker.connection().send(Lane.CONTROL, new MasterMessage.UpdateSplitCache(Longs.toArray(evictedIds), parts));
+        worker
+            .connection()
+            .send(
+                Lane.CONTROL, new MasterMessage.UpdateSplitCache(Longs.toArray(evictedIds), parts));
       }
     }
     worker.connection().send(Lane.CONTROL, attachment);
@@ -80,14 +87,19 @@ final class SplitCacheMirror {
   private List<MasterMessage.BlockPart> addMissingParts(List<SplitSelection> selections) {
     Supplier<ShardSet> shards =
         Suppliers.memoize(() ->
-            ShardSet.of(shardCount, IntStream.concat(Arrays.stream(firstShards), Arrays.stream(secondShards))));
+            ShardSet.of(
+                shardCount,
+                IntStream.concat(Arrays.stream(firstShards), Arrays.stream(secondShards))));
     List<MasterMessage.BlockPart> parts = new ArrayList<>();
     for (SplitSelection selection : selections) {
       SplitBlock block = selection.block();
       if (splitCountsByBlockId.get(block.getId()) == null) {
         int[] indexes = block.findIndexes(shards.get());
         parts.add(
-            new MasterMessage.BlockPart(block.getId(), Arrays.stream(indexes).mapToObj(block.getSplits()::get).toList(), indexes));
+            new MasterMessage.BlockPart(
+                block.getId(),
+                Arrays.stream(indexes).mapToObj(block.getSplits()::get).toList(),
+                indexes));
         splitCountsByBlockId.put(block.getId(), indexes.length + 1);
         splitCount += indexes.length + 1;
       }

@@ -1,28 +1,30 @@
 package io.crossdock.scheduler.stage;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
+import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.PlacementMap;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.protocol.ShardGrant;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import com.google.common.math.IntMath;
-import com.google.common.primitives.Ints;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.crossdock.scheduler.membership.LiveWorker;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.protocol.ShardGrant;
-import io.crossdock.plan.Split;
-import io.crossdock.metastore.job.StageLayout;
 import java.util.function.Supplier;
-import io.crossdock.vector.WorkloadClass;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The tasks of a stage whose workers claim shards. A task starts with a few shards, and gains more
  * while its first attempt runs, so a worker still merges all its rows into one output. The task's
@@ -30,7 +32,8 @@ import static java.util.Objects.requireNonNull;
  * journal/claims.md.
  *
  * <p>While a shard is unclaimed, the stage has a task of which no consumer has a commit, if only a
- * vacant one without input. A consumer therefore learns of a new task before it has read all the others.
+ * vacant one without input. A consumer therefore learns of a new task before it has read all the
+ * others.
  */
 final class StageClaims {
   /** A core scans this many rows in about the time of a round trip on a busy cluster. */
@@ -68,7 +71,12 @@ final class StageClaims {
   private boolean isRecovering;
 
   private StageClaims(
-      JobSpec job, StageRun run, JobWorkers workers, PlacementMap map, Supplier<long[]> weights, @Nullable ClaimedScan scan) {
+      JobSpec job,
+      StageRun run,
+      JobWorkers workers,
+      PlacementMap map,
+      Supplier<long[]> weights,
+      @Nullable ClaimedScan scan) {
     this.job = job;
     this.run = run;
     this.workers = workers;
@@ -78,8 +86,8 @@ final class StageClaims {
   }
 
   /**
-   * Returns whether the stage's scan should be claimed. A durable job's tasks are fixed by its saved
-   * layout, and those of a root stage by the order of its result.
+   * Returns whether the stage's scan should be claimed. A durable job's tasks are fixed by its
+   * saved layout, and those of a root stage by the order of its result.
    */
   static boolean isClaimedScan(JobSpec job, StageRun run, int workerCount) {
     if (job.durability() != null
@@ -95,7 +103,8 @@ final class StageClaims {
         && input.streamSplits().limit(1).allMatch(Split.File.class::isInstance)
         && (splitCount > MAX_FIXED_SPLIT_COUNT
             || (workerCount > 1
-                && ClaimedScan.estimateWeight(job.plan(), input) >= MIN_UNIT_COUNT * getMinGrantWeight(job)));
+                && ClaimedScan.estimateWeight(job.plan(), input)
+                    >= MIN_UNIT_COUNT * getMinGrantWeight(job)));
   }
 
   private static long getMinGrantWeight(JobSpec job) {
@@ -103,14 +112,20 @@ final class StageClaims {
   }
 
   /** {@code excludedOrdinals} are the splits that the stage's fixed tasks read. */
-  static StageClaims ofScan(JobSpec job, StageRun run, JobWorkers workers, Collection<Integer> excludedOrdinals) {
-    List<LiveWorker> liveWorkers = workers.getLiveWorkers().stream().map(WorkerSlots::getWorker).toList();
+  static StageClaims ofScan(
+      JobSpec job, StageRun run, JobWorkers workers, Collection<Integer> excludedOrdinals) {
+    List<LiveWorker> liveWorkers =
+        workers.getLiveWorkers().stream().map(WorkerSlots::getWorker).toList();
     PlacementMap map = workers.getPlacementMap();
     if (map.workerNames().isEmpty()) {
       int coreCount = liveWorkers.stream().mapToInt(LiveWorker::coreCount).sum();
-      map = map.reindex(List.of(), IntMath.ceilingPowerOfTwo(SHARDS_PER_CORE_WITHOUT_MAP * coreCount));
+      map =
+          map.reindex(
+              List.of(), IntMath.ceilingPowerOfTwo(SHARDS_PER_CORE_WITHOUT_MAP * coreCount));
     }
-    ClaimedScan scan = new ClaimedScan(job, run.stage.id(), run.dividedScanIds.getFirst(), excludedOrdinals, map, liveWorkers);
+    ClaimedScan scan =
+        new ClaimedScan(
+            job, run.stage.id(), run.dividedScanIds.getFirst(), excludedOrdinals, map, liveWorkers);
     return new StageClaims(job, run, workers, map, scan::computeWeights, scan);
   }
 
@@ -120,14 +135,18 @@ final class StageClaims {
    *
    * @param rowCounts by shard; each is positive
    */
-  static StageClaims ofPartitions(JobSpec job, StageRun run, JobWorkers workers, PlacementMap map, long[] rowCounts) {
+  static StageClaims ofPartitions(
+      JobSpec job, StageRun run, JobWorkers workers, PlacementMap map, long[] rowCounts) {
     return new StageClaims(job, run, workers, map, () -> rowCounts, null);
   }
 
   private ShardPool getPool() {
     if (pool == null) {
       long[] shardWeights = weights.get();
-      long maxGrantWeight = scan == null ? Long.MAX_VALUE : scan.chooseMaxGrantWeight(Arrays.stream(shardWeights).sum());
+      long maxGrantWeight =
+          scan == null
+              ? Long.MAX_VALUE
+              : scan.chooseMaxGrantWeight(Arrays.stream(shardWeights).sum());
       pool = new ShardPool(map, shardWeights, getMinGrantWeight(job), maxGrantWeight);
       updateWorkers();
     }
@@ -137,7 +156,8 @@ final class StageClaims {
   /** Call when the availability of a worker may have changed. */
   void updateWorkers() {
     if (pool != null) {
-      pool.updateWorkers(workers.getLiveWorkers().stream().filter(WorkerSlots::isAvailable).toList());
+      pool.updateWorkers(
+          workers.getLiveWorkers().stream().filter(WorkerSlots::isAvailable).toList());
     }
   }
 
@@ -147,13 +167,17 @@ final class StageClaims {
 
   /** Returns the number of drivers that the stage's tasks will have at one time. */
   long estimateDriverCount() {
-    long coreCount = workers.getLiveWorkers().stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
-    return pool == null ? 1 : Math.clamp(countUsefulDrivers(pool.getTotalWeight()), 1, Math.max(1, coreCount));
+    long coreCount =
+        workers.getLiveWorkers().stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
+    return pool == null
+        ? 1
+        : Math.clamp(countUsefulDrivers(pool.getTotalWeight()), 1, Math.max(1, coreCount));
   }
 
   /** Returns the number of workers that will have a task. */
   int estimateWorkerCount() {
-    long unitCount = scan == null ? map.getShardCount() : job.plan().getInput(scan.scanId).countSplits();
+    long unitCount =
+        scan == null ? map.getShardCount() : job.plan().getInput(scan.scanId).countSplits();
     return (int) Math.min(unitCount, workers.getLiveWorkers().size());
   }
 
@@ -179,7 +203,10 @@ final class StageClaims {
    */
   @Nullable Task tryOpenTask(WorkerSlots worker, boolean isOwnerOnly, int endTaskIndex) {
     int taskIndex = vacantTasks.isEmpty() ? run.tasks.size() : vacantTasks.element().index;
-    if (taskIndex >= endTaskIndex || !hasUnclaimedShards() || openTasks.containsKey(worker) || !getPool().isAvailable(worker)) {
+    if (taskIndex >= endTaskIndex
+        || !hasUnclaimedShards()
+        || openTasks.containsKey(worker)
+        || !getPool().isAvailable(worker)) {
       return null;
     }
     long backlog = getPool().estimateBacklog(worker);
@@ -201,7 +228,11 @@ final class StageClaims {
     task.isParked = false;
     task.shards = shards;
     task.preferredWorker = worker == null ? null : worker.getWorker().name();
-    int driverCount = Math.clamp(countUsefulDrivers(weight), 1, worker == null ? Integer.MAX_VALUE : worker.getWorker().coreCount());
+    int driverCount =
+        Math.clamp(
+            countUsefulDrivers(weight),
+            1,
+            worker == null ? Integer.MAX_VALUE : worker.getWorker().coreCount());
     int endPartition = scan != null ? 0 : run.getDividedPartitionCount();
     task.input = new StageLayout.TaskInput(List.of(), 0, endPartition, null, null, driverCount, 0);
   }
@@ -234,7 +265,9 @@ final class StageClaims {
     if (isLast) {
       closeTask(task, worker);
     }
-    return scan != null ? scan.createGrant(shards, worker, isLast) : new ShardGrant(map.getShardCount(), shards, List.of(), isLast);
+    return scan != null
+        ? scan.createGrant(shards, worker, isLast)
+        : new ShardGrant(map.getShardCount(), shards, List.of(), isLast);
   }
 
   private long getMaxTaskWeight(WorkerSlots worker) {
@@ -242,8 +275,11 @@ final class StageClaims {
     boolean hasSmallOutput =
         run.stage.partitionCount() == 1
             && job.workloadClass() == WorkloadClass.INTERACTIVE
-            && (run.stage.root() instanceof PlanNode.Aggregate || run.stage.root() instanceof PlanNode.TopN);
-    return hasSmallOutput ? coreCount * MAX_AGGREGATED_ROWS_PER_CORE : TaskSizer.getMaxTaskRows(job.workloadClass(), coreCount);
+            && (run.stage.root() instanceof PlanNode.Aggregate
+                || run.stage.root() instanceof PlanNode.TopN);
+    return hasSmallOutput
+        ? coreCount * MAX_AGGREGATED_ROWS_PER_CORE
+        : TaskSizer.getMaxTaskRows(job.workloadClass(), coreCount);
   }
 
   /** Fixes the shards of {@code task}, if its attempt on {@code worker} could still claim. */
@@ -277,7 +313,9 @@ final class StageClaims {
     Map<Optional<WorkerSlots>, List<Integer>> shardsByReplica = new LinkedHashMap<>();
     for (int shard : requireNonNull(task.shards)) {
       shardsByReplica
-          .computeIfAbsent(Optional.ofNullable(getPool().findOtherReplica(shard, excluded)), _ -> new ArrayList<>())
+          .computeIfAbsent(
+              Optional.ofNullable(getPool().findOtherReplica(shard, excluded)),
+              _ -> new ArrayList<>())
           .add(shard);
     }
     List<Task> pieces = new ArrayList<>();

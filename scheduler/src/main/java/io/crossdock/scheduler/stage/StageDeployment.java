@@ -213,7 +213,7 @@ final class StageDeployment {
         run.inputs.stream()
             .mapToLong(input -> input.getOutputSizes().getMeanTaskBytes() * input.tasks.size())
             .sum();
-    
+
     return job.workloadClass() == WorkloadClass.INTERACTIVE
         && inputBytes <= MAX_SMALL_INPUT_BYTES_PER_DRIVER * run.estimateDriverCount();
   }

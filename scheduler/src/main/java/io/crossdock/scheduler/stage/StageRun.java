@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.metastore.job.StageLayout.ProducerSlice;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -184,12 +183,17 @@ final class StageRun {
   }
 
   long estimateDriverCount() {
-    return claims != null ? claims.estimateDriverCount() : tasks.stream().mapToLong(task -> task.input.driverCount()).sum();
+    return claims != null
+        ? claims.estimateDriverCount()
+        : tasks.stream().mapToLong(task -> task.input.driverCount()).sum();
   }
 
   /** Requires an input that is not replicated. */
   int getDividedPartitionCount() {
-    return getInput(reads.stream().filter(read -> !read.isReplicated()).findFirst().orElseThrow().stageId()).stage.partitionCount();
+    return getInput(
+            reads.stream().filter(read -> !read.isReplicated()).findFirst().orElseThrow().stageId())
+        .stage
+        .partitionCount();
   }
 
   int countUsedWorkers() {
@@ -212,7 +216,9 @@ final class StageRun {
   boolean canOverlapInputs() {
     return !hasFailedAttempt
         && receivesCommits()
-        && inputs.stream().allMatch(input -> !input.tasks.isEmpty() && input.pending.isEmpty() && !input.hasUnclaimedShards());
+        && inputs.stream()
+            .allMatch(input ->
+                !input.tasks.isEmpty() && input.pending.isEmpty() && !input.hasUnclaimedShards());
   }
 
   /** An isolated task would keep its producer from running, and a cache miss changes the plan. */
@@ -225,9 +231,14 @@ final class StageRun {
     return rowLimit == null ? Integer.MAX_VALUE : rowLimit.getEndTaskIndex();
   }
 
-  /** Returns the number of tasks, without void ones and those that the row limit has kept from starting. */
+  /**
+   * Returns the number of tasks, without void ones and those that the row limit has kept from
+   * starting.
+   */
   long countReportedTasks() {
-    return tasks.size() - voidCount - skippedTasks.stream().filter(task -> task.attemptCount == 0).count();
+    return tasks.size()
+        - voidCount
+        - skippedTasks.stream().filter(task -> task.attemptCount == 0).count();
   }
 
   /** Returns false if the task is already marked. */
@@ -406,8 +417,7 @@ final class StageRun {
             copyInputs != null
                 ? BUCKET_OWNER_WAIT_TICKS
                 : needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
-    tasks.stream()
-        .filter(Task::isPending).forEach(pending::addTask);
+    tasks.stream().filter(Task::isPending).forEach(pending::addTask);
   }
 
   /**
@@ -445,7 +455,8 @@ final class StageRun {
         task.input.startPartition(),
         task.input.endPartition(),
         getProducerRanges(task.input.producerSlice()),
-        isolatedTasks.contains(task), attempt.driverCount(),
+        isolatedTasks.contains(task),
+        attempt.driverCount(),
         task.input.inputBytes(),
         List.of(),
         // A later attempt runs alone, so a relay would fetch partitions that no task reads.
@@ -478,7 +489,8 @@ final class StageRun {
     endAttempt(task, attempt);
     cancelAttempts(task);
     List<LateTasks.Finished> commits =
-        lateTasks.selectCommits(new LateTasks.Finished(task, attempt.worker(), report, new ArrayList<>(0)));
+        lateTasks.selectCommits(
+            new LateTasks.Finished(task, attempt.worker(), report, new ArrayList<>(0)));
     commits.forEach(this::commitAttempt);
     if (claims != null) {
       claims.updateVacantTasks();
@@ -500,7 +512,8 @@ final class StageRun {
           .forEach(holder -> addHolder(task, holder));
     }
     if (rowLimit != null && rowLimit.isReached()) {
-      skippedTasks = tasks.stream().filter(other -> other.committed == null && !other.isParked).toList();
+      skippedTasks =
+          tasks.stream().filter(other -> other.committed == null && !other.isParked).toList();
       skippedTasks.forEach(this::cancelAttempts);
       skippedTasks.forEach(this::commitWithoutRows);
       rebuildPendingTasks();
@@ -738,7 +751,9 @@ final class StageRun {
   void rollBack() {
     stopOnWorkers();
     restoreSkippedTasks();
-    tasks.stream().filter(task -> task.committed != null && !task.isVoid).forEach(this::discardOutput);
+    tasks.stream()
+        .filter(task -> task.committed != null && !task.isVoid)
+        .forEach(this::discardOutput);
   }
 
   /** Frees the slots of the running attempts, at the end of the job. */

@@ -1,13 +1,13 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import io.crossdock.rpc.EncodedMessage;
-import java.util.List;
-import io.crossdock.rpc.NodeAddress;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -47,13 +47,16 @@ final class Suspicion {
       hasAlternative |= !isSilent && worker.isEligibleForLayout();
     }
     boolean allowsSuspicion =
-        !isStarved && hasAlternative && silentCount <= Math.ceilDiv(workers.size(), WORKERS_PER_SUSPECTED_WORKER);
+        !isStarved
+            && hasAlternative
+            && silentCount <= Math.ceilDiv(workers.size(), WORKERS_PER_SUSPECTED_WORKER);
     List<NodeAddress> newSuspects = new ArrayList<>();
     boolean hasEndedSuspicion = false;
     for (WorkerSlots worker : workers) {
       Suspicion suspicion = worker.getSuspicion();
       boolean wasSuspected = suspicion.isSuspected;
-      suspicion.isSuspected = allowsSuspicion && suspicion.unansweredTickCount.get() >= MAX_UNANSWERED_TICKS;
+      suspicion.isSuspected =
+          allowsSuspicion && suspicion.unansweredTickCount.get() >= MAX_UNANSWERED_TICKS;
       hasEndedSuspicion |= wasSuspected && !suspicion.isSuspected;
       if (suspicion.isSuspected && !wasSuspected) {
         newSuspects.add(worker.getWorker().address());
@@ -83,8 +86,6 @@ final class Suspicion {
     return unansweredTickCount.updateAndGet(count -> count < 0 ? NOT_PROBED : count + 1)
         >= MAX_UNANSWERED_TICKS;
   }
-
-  
 
   boolean isSuspected() {
     return isSuspected;

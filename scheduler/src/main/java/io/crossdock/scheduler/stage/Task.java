@@ -13,8 +13,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One task of a stage. It is running, committed, parked, or else pending. It has a second, speculative
- * attempt only after the first has stalled, or its worker does not answer.
+ * One task of a stage. It is running, committed, parked, or else pending. It has a second,
+ * speculative attempt only after the first has stalled, or its worker does not answer.
  */
 final class Task {
   /** A running attempt, which takes {@code driverCount} slots. */

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.Optional;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.vector.WorkloadClass;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -24,7 +24,8 @@ final class TaskDispatcher {
   static final int NO_DRIVER_LIMIT = Integer.MAX_VALUE;
 
   private static final Comparator<WorkerSlots> BY_LOAD =
-      Comparator.<WorkerSlots, Boolean>comparing(worker -> worker.getSpeed().isSlow()).thenComparingDouble(WorkerSlots::getLoad)
+      Comparator.<WorkerSlots, Boolean>comparing(worker -> worker.getSpeed().isSlow())
+          .thenComparingDouble(WorkerSlots::getLoad)
           .thenComparingLong(WorkerSlots::getStartedTaskCount);
 
   private final JobSpec job;
@@ -151,10 +152,11 @@ final class TaskDispatcher {
       return false;
     }
     for (StageRun stage : runnable) {
-      
+
       boolean hasCandidate =
           preferredOnly
-              ? stage.getPendingTasks().countPreferred(worker.getWorker().name()) > 0 || stage.hasUnclaimedShards()
+              ? stage.getPendingTasks().countPreferred(worker.getWorker().name()) > 0
+                  || stage.hasUnclaimedShards()
               : stage.hasUnstartedTasks();
       Task task =
           hasCandidate && hasFreeSlot(stage, worker)
@@ -166,7 +168,9 @@ final class TaskDispatcher {
                 countAllowedDrivers(),
                 1,
                 Math.min(task.input.driverCount(), worker.getWorker().coreCount()));
-        unsentTasks.computeIfAbsent(worker, _ -> new ArrayList<>()).add(stage.startAttempt(task, worker, driverCount));
+        unsentTasks
+            .computeIfAbsent(worker, _ -> new ArrayList<>())
+            .add(stage.startAttempt(task, worker, driverCount));
         return true;
       }
     }
@@ -211,7 +215,8 @@ final class TaskDispatcher {
                 ? pending.pollWithoutPreference(endIndex, isEligible)
                 : pending.pollAny(endIndex, isEligible);
     StageClaims claims = task == null && stage.hasUnclaimedShards() ? stage.claims : null;
-    boolean isRerun = task != null ? task.attemptCount > 0 : claims != null && claims.isRecovering();
+    boolean isRerun =
+        task != null ? task.attemptCount > 0 : claims != null && claims.isRecovering();
     if (isRerun && !workers.allowsRerun() && countActiveDrivers() > 0) {
       Optional.ofNullable(task).ifPresent(pending::addTask);
       hasDeferredReruns = true;

@@ -1,6 +1,7 @@
 package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.metastore.job.StageLayout.SplitReference;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
 import java.util.ArrayList;
@@ -9,8 +10,8 @@ import java.util.List;
 
 /**
  * Divides the lost or late tasks of a query, so that other workers repeat them together. A task
- * keeps its input once a consumer may have read its output, and so does every task of a durable job,
- * whose layout is saved. See journal/runtime-overhead.md.
+ * keeps its input once a consumer may have read its output, and so does every task of a durable
+ * job, whose layout is saved. See journal/runtime-overhead.md.
  */
 final class TaskDivider {
   /** Each piece is a further segment that every consumer reads. */
@@ -29,7 +30,8 @@ final class TaskDivider {
         continue;
       }
       if (task.shards == null) {
-        List<TaskInput> pieces = divideInput(job.plan(), stage, task.input, Math.min(workerCount, MAX_PIECE_COUNT));
+        List<TaskInput> pieces =
+            divideInput(job.plan(), stage, task.input, Math.min(workerCount, MAX_PIECE_COUNT));
         if (pieces.size() > 1) {
           stage.replaceTask(task, pieces);
         }
@@ -40,17 +42,21 @@ final class TaskDivider {
   }
 
   static boolean isDivisible(StageRun stage, Task task) {
-    return !(task.hasBeenCommitted && stage.consumers.stream().anyMatch(consumer -> consumer.deployment.isDeployed()))
+    return !(task.hasBeenCommitted
+            && stage.consumers.stream().anyMatch(consumer -> consumer.deployment.isDeployed()))
         && !task.hasPenalties()
         && task.input.producerSlice() == null;
   }
 
-  /** Adds tasks that together have the input of the running {@code task}, unless it is too small. */
+  /**
+   * Adds tasks that together have the input of the running {@code task}, unless it is too small.
+   */
   static List<Task> addPieces(JobSpec job, StageRun stage, Task task, int workerCount) {
     if (task.shards != null) {
       return requireNonNull(stage.claims).addPieces(task, task.attempts.getFirst().worker());
     }
-    List<TaskInput> inputs = divideInput(job.plan(), stage, task.input, Math.min(workerCount, MAX_PIECE_COUNT));
+    List<TaskInput> inputs =
+        divideInput(job.plan(), stage, task.input, Math.min(workerCount, MAX_PIECE_COUNT));
     List<Task> pieces = new ArrayList<>();
     for (TaskInput input : inputs.size() > 1 ? inputs : List.<TaskInput>of()) {
       pieces.add(stage.addParkedTask());
@@ -68,7 +74,8 @@ final class TaskDivider {
         && (stage.copyInputs == null || stage.claims != null)
         && stage.consumers.stream()
             .flatMap(consumer -> consumer.tasks.stream())
-            .allMatch(task -> (!task.hasBeenCommitted || task.isVoid) && task.input.producerSlice() == null);
+            .allMatch(task ->
+                (!task.hasBeenCommitted || task.isVoid) && task.input.producerSlice() == null);
   }
 
   private static List<TaskInput> divideInput(

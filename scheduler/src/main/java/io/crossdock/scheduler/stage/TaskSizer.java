@@ -109,7 +109,7 @@ final class TaskSizer {
       boolean isRemote,
       WorkloadClass workloadClass,
       @Nullable RowLimit rowLimit) {
-    
+
     List<SizedSplit> splits = listSplits(plan, scanIds);
     List<TaskInput> tasks = new ArrayList<>();
     if (rowLimit != null && rowLimit.startsInWaves()) {
@@ -153,7 +153,8 @@ final class TaskSizer {
   }
 
   static long getMaxTaskRows(WorkloadClass workloadClass, int driverCount) {
-    long maxDriverRows = workloadClass == WorkloadClass.BATCH ? MAX_BATCH_DRIVER_ROWS : MAX_QUERY_DRIVER_ROWS;
+    long maxDriverRows =
+        workloadClass == WorkloadClass.BATCH ? MAX_BATCH_DRIVER_ROWS : MAX_QUERY_DRIVER_ROWS;
     return Math.min(MAX_TASK_ROWS, driverCount * maxDriverRows);
   }
 
@@ -163,11 +164,14 @@ final class TaskSizer {
     return IntStream.of(0, splits.size() - 1, (splits.size() - 1) / 2)
         .distinct()
         .mapToObj(index ->
-            createTask(List.of(describeSplit(scanId, index, splits.get(index))), rowLimit.hasFilter() ? getDriversPerTask() : 1))
+            createTask(
+                List.of(describeSplit(scanId, index, splits.get(index))),
+                rowLimit.hasFilter() ? getDriversPerTask() : 1))
         .toList();
   }
 
-  private List<TaskInput> cutShare(List<SizedSplit> share, int maxDriverCount, WorkloadClass workloadClass, boolean hasTail) {
+  private List<TaskInput> cutShare(
+      List<SizedSplit> share, int maxDriverCount, WorkloadClass workloadClass, boolean hasTail) {
     long maxRows = getMaxTaskRows(workloadClass, maxDriverCount);
     long maxLastRows =
         hasTail && (workers.size() > 1 || sizeFactor > 1)

@@ -38,7 +38,7 @@ final class WorkerSlots {
 
   private volatile boolean isDraining;
   private volatile boolean isWarmingUp;
-  
+
   private volatile boolean isDiskShort;
 
   WorkerSlots(LiveWorker worker) {
@@ -59,8 +59,6 @@ final class WorkerSlots {
   Suspicion getSuspicion() {
     return suspicion;
   }
-
-  
 
   boolean isActive() {
     return !isDraining && !isWarmingUp;
@@ -84,7 +82,9 @@ final class WorkerSlots {
    */
   static List<WorkerSlots> selectLayoutWorkers(Collection<WorkerSlots> workers) {
     List<WorkerSlots> eligible =
-        workers.stream().filter(worker -> worker.isEligibleForLayout() && !worker.speed.isSlow()).toList();
+        workers.stream()
+            .filter(worker -> worker.isEligibleForLayout() && !worker.speed.isSlow())
+            .toList();
     return eligible.isEmpty() ? workers.stream().filter(WorkerSlots::isActive).toList() : eligible;
   }
 

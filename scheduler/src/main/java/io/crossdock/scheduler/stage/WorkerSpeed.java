@@ -1,12 +1,13 @@
 package io.crossdock.scheduler.stage;
 
 import io.crossdock.protocol.ClassUsage;
+import io.crossdock.vector.WorkloadClass;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import io.crossdock.vector.WorkloadClass;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A worker's health score: the part of its cores' time that a task really gets. It is the CPU time
  * of its quanta divided by their elapsed time, less the part that streams take. Unlike task
@@ -70,14 +71,20 @@ final class WorkerSpeed {
   void recordHeartbeat(ClassUsage usage) {
     ClassUsage previous = Objects.requireNonNullElse(previousUsage, ClassUsage.NONE);
     if (previousUsage != null) {
-      double sample = (double) (getStreamNanos(usage) - getStreamNanos(previous)) / HEARTBEAT_INTERVAL_NANOS / coreCount;
+      double sample =
+          (double) (getStreamNanos(usage) - getStreamNanos(previous))
+              / HEARTBEAT_INTERVAL_NANOS
+              / coreCount;
       streamFraction += STREAM_SMOOTHING_FACTOR * (Math.min(1, sample) - streamFraction);
     }
     previousUsage = usage;
     double sampleNanos = SAMPLE_NANOS_PER_CORE * coreCount;
     double retainedFraction = elapsedNanos > sampleNanos ? sampleNanos / elapsedNanos : 1;
-    elapsedNanos = Math.min(elapsedNanos, sampleNanos) + (double) (usage.quantumNanos() - previous.quantumNanos());
-    cpuNanos = cpuNanos * retainedFraction + (double) (usage.sumCpuNanos() - previous.sumCpuNanos());
+    elapsedNanos =
+        Math.min(elapsedNanos, sampleNanos)
+            + (double) (usage.quantumNanos() - previous.quantumNanos());
+    cpuNanos =
+        cpuNanos * retainedFraction + (double) (usage.sumCpuNanos() - previous.sumCpuNanos());
   }
 
   private static long getStreamNanos(ClassUsage usage) {

@@ -234,7 +234,9 @@ final class QuerySchedulerTest {
 
     List<StartedTask> pieces = takeTasksAfterClaims();
     assertThat(pieces).extracting(StartedTask::worker).hasSize(3).doesNotHaveDuplicates();
-    assertThat(pieces).flatMap(StartedTask::listSplits).containsExactlyInAnyOrderElementsOf(lost.listSplits());
+    assertThat(pieces)
+        .flatMap(StartedTask::listSplits)
+        .containsExactlyInAnyOrderElementsOf(lost.listSplits());
     pieces.forEach(piece -> cluster.finishTask(piece, 1));
     cluster.finishTask(reader, 1);
     assertThat(job.getCompletion()).isCompleted();
@@ -250,11 +252,14 @@ final class QuerySchedulerTest {
 
   @Test
   void rerunOfALostOutputReadsTheShardsThatItsTaskHadClaimed() {
-    cluster.submitQuery("query", Map.of(0, createFiles("file-", 400, 1_000_000)), SCAN, createGather(1));
+    cluster.submitQuery(
+        "query", Map.of(0, createFiles("file-", 400, 1_000_000)), SCAN, createGather(1));
     List<StartedTask> tasks = takeTasksAfterClaims();
     StartedTask lost = tasks.getFirst();
     assertThat(lost.grants()).hasSizeGreaterThan(1);
-    tasks.stream().filter(task -> task.getStageId() == 0).forEach(task -> cluster.finishTask(task, 1));
+    tasks.stream()
+        .filter(task -> task.getStageId() == 0)
+        .forEach(task -> cluster.finishTask(task, 1));
     reportLostInput(tasks.getLast(), lost);
 
     StartedTask rerun = Iterables.getOnlyElement(cluster.takeTasks());
@@ -305,7 +310,9 @@ final class QuerySchedulerTest {
   @Test
   void limitReadsEveryFileIfTooFewRowsPass() {
     assertThat(runLimit(0))
-        .flatExtracting(StartedTask::listSplits).hasSize(10_000).doesNotHaveDuplicates();
+        .flatExtracting(StartedTask::listSplits)
+        .hasSize(10_000)
+        .doesNotHaveDuplicates();
   }
 
   private List<StartedTask> runLimit(long rowsPerTask) {
@@ -374,7 +381,9 @@ final class QuerySchedulerTest {
     assertThat(runBesideSilentWorkers(1, 1)).hasSize(1);
     LiveWorker silent = cluster.workers.getFirst();
     cluster.submitQuery("later", FILES, SCAN, createGather(1));
-    assertThat(takeTasksAfterClaims()).extracting(StartedTask::worker).hasSize(4)
+    assertThat(takeTasksAfterClaims())
+        .extracting(StartedTask::worker)
+        .hasSize(4)
         .doesNotContain(silent);
 
     cluster.sendReport(silent, new WorkerMessage.ProbeReply());

@@ -31,7 +31,9 @@ final class SchedulerScaleTest {
   private static final int FILE_COUNT = 1_000_000;
   private static final int ROW_BYTES = 8;
 
-  /** The time at which {@code task} has processed {@code rowCount} rows, which is all that it has. */
+  /**
+   * The time at which {@code task} has processed {@code rowCount} rows, which is all that it has.
+   */
   private record TaskEnd(long time, StartedTask task, long rowCount) {}
 
   @ParameterizedTest
@@ -122,9 +124,7 @@ final class SchedulerScaleTest {
 
   private static long countRows(StartedTask task) {
     return task.assignment().inputBytes() / ROW_BYTES
-        + task.listSplits().stream()
-            .mapToLong(Split::estimateRowCount)
-            .sum();
+        + task.listSplits().stream().mapToLong(Split::estimateRowCount).sum();
   }
 
   private static PartitionSizes divideEvenly(long rowCount, int partitionCount) {

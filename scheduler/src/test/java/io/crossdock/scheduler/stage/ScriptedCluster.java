@@ -1,10 +1,7 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.protocol.AttemptId;
-import io.crossdock.scheduler.placement.Placements;
-import io.crossdock.protocol.ShardGrant;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.DistributedPlan;
@@ -15,9 +12,11 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
+import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.PartitionSizes;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
@@ -27,6 +26,7 @@ import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.vector.WorkloadClass;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A scheduler whose workers only record its messages. The test decides when each attempt ends. */
@@ -44,7 +45,8 @@ final class ScriptedCluster {
   record StartedTask(LiveWorker worker, TaskAssignment assignment, List<ShardGrant> grants) {
     /** Returns the splits that the attempt has been sent so far. */
     List<Split> listSplits() {
-      return Stream.concat(assignment.splits().values().stream(), grants.stream().map(ShardGrant::splits))
+      return Stream.concat(
+              assignment.splits().values().stream(), grants.stream().map(ShardGrant::splits))
           .flatMap(List::stream)
           .toList();
     }
@@ -52,6 +54,7 @@ final class ScriptedCluster {
     boolean canClaim() {
       return !grants.isEmpty() && !grants.getLast().isLast();
     }
+
     int getStageId() {
       return assignment.attempt().stageId();
     }
@@ -93,7 +96,8 @@ final class ScriptedCluster {
               }
               if (message instanceof MasterMessage.StartTasks start) {
                 for (TaskAssignment task : start.tasks()) {
-                  List<ShardGrant> grants = new ArrayList<>(Stream.ofNullable(task.firstGrant()).toList());
+                  List<ShardGrant> grants =
+                      new ArrayList<>(Stream.ofNullable(task.firstGrant()).toList());
                   grantsByAttempt.put(task.attempt(), grants);
                   startedTasks.add(new StartedTask(identity, task, grants));
                 }

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.protocol.ShardGrant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.Replication;
@@ -17,6 +16,7 @@ import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.PartitionSizes;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.protocol.TaskCommit;
@@ -443,7 +443,8 @@ final class SimulatedWorker extends StubWorker {
     StartStage stage = deployment.message();
     int stageId = assignment.attempt().stageId();
     List<InputKey> keys = new ArrayList<>();
-    task.splits.forEach(split -> keys.add(new InputKey(stageId, (int) ((Split.File) split).file().startOffset(), -1)));
+    task.splits.forEach(split ->
+        keys.add(new InputKey(stageId, (int) ((Split.File) split).file().startOffset(), -1)));
     List<Integer> producerIndexes = List.of(-1);
     if (!stage.stage().root().findNodes(PlanNode.Join.class).isEmpty()) {
       int probeStageId = stage.stage().getExchangeReads().getFirst().stageId();

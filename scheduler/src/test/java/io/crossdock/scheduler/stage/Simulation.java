@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.scheduler.placement.Placements;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -13,6 +12,7 @@ import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.scheduler.stage.SimulatedWorker.InputKey;
 import io.crossdock.scheduler.stage.SimulatedWorker.Lineage;
 import io.crossdock.vector.QueryException;
@@ -345,7 +345,8 @@ final class Simulation {
   }
 
   private void updatePlacement() {
-    scheduler.setPlacementMap(Placements.createMap(registeredWorkers.stream().map(worker -> worker.identity).toList()));
+    scheduler.setPlacementMap(
+        Placements.createMap(registeredWorkers.stream().map(worker -> worker.identity).toList()));
   }
 
   private void injectFault() {

@@ -1,16 +1,17 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.scan.SplitBlock;
+import io.crossdock.plan.scan.SplitSelection;
+import io.crossdock.protocol.MasterMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import io.crossdock.protocol.MasterMessage;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.plan.scan.SplitBlock;
-import io.crossdock.plan.scan.SplitSelection;
+import java.util.stream.IntStream;
+
 /** The split blocks of a simulated worker. */
 final class StubSplitCache {
   private final Map<Long, MasterMessage.BlockPart> parts = new HashMap<>();
@@ -33,7 +34,9 @@ final class StubSplitCache {
       if (words != null) {
         BitSet selectedInMaster = BitSet.valueOf(words);
         selected = new BitSet();
-        IntStream.range(0, indexes.length).filter(i -> selectedInMaster.get(indexes[i])).forEach(selected::set);
+        IntStream.range(0, indexes.length)
+            .filter(i -> selectedInMaster.get(indexes[i]))
+            .forEach(selected::set);
       }
       selections.add(new SplitSelection(blocks.get(scan.blockIds()[index]), selected));
     }

@@ -1,16 +1,16 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.protocol.ShardGrant;
-import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.PartitionSizes;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskCommit;
 import io.crossdock.protocol.TaskMetrics;
@@ -72,6 +72,7 @@ final class TimedAttempt {
 
   /** The attempt claims when it has this much work left. Negative while it cannot claim. */
   private double claimThresholdSeconds = -1;
+
   private @Nullable TaskCommit lostCommit;
 
   TimedAttempt(TimedWorker worker, Deployment stage, TaskAssignment assignment) {
@@ -91,12 +92,15 @@ final class TimedAttempt {
     double previousSeconds = remainingSeconds;
     addSplits(grant.splits());
     if (grant.shards().length > 0) {
-      addSplits(stage.splits.listSplits(ShardSet.of(grant.shardCount(), Arrays.stream(grant.shards()))));
+      addSplits(
+          stage.splits.listSplits(ShardSet.of(grant.shardCount(), Arrays.stream(grant.shards()))));
     }
     hasLastGrant = grant.isLast();
     // A worker has taken the morsels that it reads ahead.
-    double readAheadSeconds = getDriverCount() * READ_AHEAD_ROW_COUNT * query.model.nanosPerRow() / 1e9;
-    claimThresholdSeconds = hasLastGrant ? -1 : (remainingSeconds - previousSeconds) / 4 + readAheadSeconds;
+    double readAheadSeconds =
+        getDriverCount() * READ_AHEAD_ROW_COUNT * query.model.nanosPerRow() / 1e9;
+    claimThresholdSeconds =
+        hasLastGrant ? -1 : (remainingSeconds - previousSeconds) / 4 + readAheadSeconds;
   }
 
   AttemptId getId() {
@@ -123,8 +127,6 @@ final class TimedAttempt {
       }
     }
   }
-
-  
 
   /** Reads the new commits. Returns whether the attempt can use a core, if only to finish. */
   @SuppressWarnings("ReferenceEquality") // A repeated commit asks the reader to try again.

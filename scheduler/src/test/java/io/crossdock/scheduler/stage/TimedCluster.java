@@ -1,27 +1,23 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.scheduler.placement.ShardAssigner;
-import io.crossdock.scheduler.placement.ShardHolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
-import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.scan.SplitBlock;
 import io.crossdock.plan.scan.SplitSelection;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
-import io.crossdock.protocol.derived.CopyReport;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.scheduler.placement.ShardAssigner;
+import io.crossdock.scheduler.placement.ShardHolder;
 import io.crossdock.vector.WorkloadClass;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -32,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -68,7 +63,6 @@ final class TimedCluster {
   private final int coreCount;
   private final List<SplitBlock> table = new ArrayList<>();
   private int runningQueryCount;
-  
 
   TimedCluster(long seed, int workerCount, int coreCount, long rowsPerCore, long rowsPerSplit) {
     random = new Random(seed);
@@ -94,7 +88,7 @@ final class TimedCluster {
       workers.add(new TimedWorker(this, workers.size(), coreCount));
       scheduler.onWorkerJoined(workers.getLast().identity);
     }
-    }
+  }
 
   /** Publishes the map that the current workers have once all new replicas are filled. */
   void updatePlacement() {
@@ -102,9 +96,12 @@ final class TimedCluster {
     List<ShardHolder> holders =
         workers.stream()
             .filter(worker -> worker.isAlive)
-            .map(worker -> new ShardHolder(worker.identity.name(), worker.identity.failureDomain(), coreCount, 0))
+            .map(worker ->
+                new ShardHolder(
+                    worker.identity.name(), worker.identity.failureDomain(), coreCount, 0))
             .toList();
-    scheduler.setPlacementMap(ShardAssigner.assignShards(previous, holders).withVersion(previous.version() + 1));
+    scheduler.setPlacementMap(
+        ShardAssigner.assignShards(previous, holders).withVersion(previous.version() + 1));
   }
 
   /**
@@ -145,7 +142,10 @@ final class TimedCluster {
   }
 
   boolean isStoredOn(Split split, TimedWorker worker) {
-    return scheduler.getPlacementMap().findReplica(split.getPlacementHash(), worker.identity.name()::equals) != null;
+    return scheduler
+            .getPlacementMap()
+            .findReplica(split.getPlacementHash(), worker.identity.name()::equals)
+        != null;
   }
 
   /** Selects consecutive splits, as a filter on the time does. */
@@ -170,7 +170,9 @@ final class TimedCluster {
     ScanInput input = selectSplits(model.tableFraction());
     List<Stage> stages = new ArrayList<>();
     int partitionCount = model.shuffleBytesPerRow() == 0 ? 1 : SHUFFLE_PARTITION_COUNT;
-    PlanNode scan = new PlanNode.Aggregate(ScriptedCluster.createScan(0), List.of(), List.of(), PlanNode.AggregateStep.PARTIAL);
+    PlanNode scan =
+        new PlanNode.Aggregate(
+            ScriptedCluster.createScan(0), List.of(), List.of(), PlanNode.AggregateStep.PARTIAL);
     stages.add(new Stage(0, scan, List.of(), partitionCount, false));
     if (partitionCount > 1) {
       stages.add(new Stage(1, new PlanNode.ExchangeRead(0, List.of(), false), List.of(), 1, false));
@@ -201,8 +203,6 @@ final class TimedCluster {
         events.scheduleAfter(0, () -> finishQuery(query, job, output.join().orElseThrow())));
     return query;
   }
-
-  
 
   private void finishQuery(TimedQuery query, RunningJob job, SegmentRef result) {
     assertThat(Math.round(coveredRowCounts.get(result.id())))

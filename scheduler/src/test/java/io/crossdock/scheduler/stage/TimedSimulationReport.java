@@ -19,7 +19,6 @@ final class TimedSimulationReport {
   public static void main(String[] arguments) {
     for (String name : arguments) {
       switch (name) {
-        
         case "wide" -> printMix("200 x 1", 200, 1, 34_000_000, 1);
         case "cluster" -> printMix("40 x 1", 40, 1, 170_000_000, 0.1);
         case "thousand" -> printMix("1000 x 1", 1000, 1, 7_000_000, 2);
@@ -53,17 +52,13 @@ final class TimedSimulationReport {
   }
 
   private static void printMix(
-      String name,
-      int workerCount,
-      int coreCount,
-      long rowsPerCore,
-      double queriesPerSecond) {
+      String name, int workerCount, int coreCount, long rowsPerCore, double queriesPerSecond) {
     List<TimedQuery> queries = new ArrayList<>();
     double busyFraction = 0;
     for (long seed : SEEDS) {
       TimedCluster cluster = new TimedCluster(seed, workerCount, coreCount, rowsPerCore, 1 << 20);
       cluster.useSharedMachines();
-      
+
       queries.addAll(cluster.runMix(queriesPerSecond, 300 / queriesPerSecond));
       busyFraction +=
           cluster.workers.stream().mapToDouble(worker -> worker.busySeconds).sum()

@@ -1,12 +1,14 @@
 package io.crossdock.scheduler.stage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Checks the scheduler's policy on wide clusters. All times are simulated, so runs are exact. */
 final class TimedSimulationTest {
   private static final int WORKER_COUNT = 200;
@@ -28,7 +30,8 @@ final class TimedSimulationTest {
     double healthyLatency = cluster.runQuery(QueryModel.JOIN).latency;
     cluster.workers.subList(0, slowCount).forEach(worker -> worker.processorSpeed = 0.2);
 
-    assertThat(healthyLatency).isLessThan(1.15 * ROWS_PER_CORE * QueryModel.JOIN.nanosPerRow() / 1e9);
+    assertThat(healthyLatency)
+        .isLessThan(1.15 * ROWS_PER_CORE * QueryModel.JOIN.nanosPerRow() / 1e9);
     assertThat(cluster.runQuery(QueryModel.JOIN).latency).isLessThan(maxRatio * healthyLatency);
   }
 
@@ -37,7 +40,8 @@ final class TimedSimulationTest {
     TimedCluster cluster = createCluster(14, WORKER_COUNT);
     double healthyLatency = cluster.runQuery(QueryModel.AGGREGATION).latency;
     cluster.events.scheduleAfter(0.5, () -> cluster.workers.getFirst().processorSpeed = 0.01);
-    TimedQuery query = cluster.runQuery(new QueryModel("scan", 1, QueryModel.AGGREGATION.nanosPerRow(), 0));
+    TimedQuery query =
+        cluster.runQuery(new QueryModel("scan", 1, QueryModel.AGGREGATION.nanosPerRow(), 0));
 
     assertThat(query.counters.retriedTaskCount()).isOne();
     assertThat(query.latency).isLessThan(healthyLatency);
@@ -85,15 +89,19 @@ final class TimedSimulationTest {
     TimedCluster cluster = createCluster(18, WORKER_COUNT);
     List<TimedQuery> queries = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
-      cluster.events.scheduleAfter(0.1 * index, () -> queries.add(cluster.submitQuery(QueryModel.MEDIUM)));
+      cluster.events.scheduleAfter(
+          0.1 * index, () -> queries.add(cluster.submitQuery(QueryModel.MEDIUM)));
     }
-    cluster.events.runUntil(() -> queries.size() == 40 && queries.getFirst().endTimesByStage.containsKey(1), 60);
+    cluster.events.runUntil(
+        () -> queries.size() == 40 && queries.getFirst().endTimesByStage.containsKey(1), 60);
     killWorkers(cluster, WORKER_COUNT / 20);
     cluster.awaitQueries();
 
-    assertThat(queries.stream().mapToLong(query -> query.counters.retriedTaskCount()).sum()).isPositive();
+    assertThat(queries.stream().mapToLong(query -> query.counters.retriedTaskCount()).sum())
+        .isPositive();
     assertThat((double) queries.stream().mapToLong(query -> query.scannedRowCount).sum())
-        .isLessThan(1.06 * (double) queries.stream().mapToLong(query -> query.expectedRowCount).sum());
+        .isLessThan(
+            1.06 * (double) queries.stream().mapToLong(query -> query.expectedRowCount).sum());
   }
 
   @Test

@@ -132,7 +132,9 @@ final class TimedWorker extends StubWorker {
         }
       }
       case MasterMessage.UpdateSplitCache update -> splitCache.applyUpdate(update);
-      case MasterMessage.AttachSplits splits -> stages.get(splits.jobId() + "/" + splits.stageId()).splits = splitCache.selectSplits(splits);
+      case MasterMessage.AttachSplits splits ->
+          stages.get(splits.jobId() + "/" + splits.stageId()).splits =
+              splitCache.selectSplits(splits);
       case MasterMessage.GrantShards granted -> {
         if (attempts.containsKey(granted.attempt())) {
           attempts.get(granted.attempt()).addGrant(granted.grant());

@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.sql.optimizer.rule.MetadataRewriter;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -22,6 +21,7 @@ import io.crossdock.sql.optimizer.rule.ExpressionSimplifier;
 import io.crossdock.sql.optimizer.rule.JoinRangeInference;
 import io.crossdock.sql.optimizer.rule.LimitPushdown;
 import io.crossdock.sql.optimizer.rule.MarkBuildReducer;
+import io.crossdock.sql.optimizer.rule.MetadataRewriter;
 import io.crossdock.sql.optimizer.rule.PercentileRewriter;
 import io.crossdock.sql.optimizer.rule.PredicatePushdown;
 import io.crossdock.sql.optimizer.rule.TableWriteSorter;
@@ -78,7 +78,8 @@ public final class Optimizer {
                 input -> stagePlanner.planSharedStage(rewritePlan(input, estimator, stagePlanner)))
             .replaceReferences(
                 KeyedScanSharing.shareScans(new TableWriteSorter(idAllocator).sortWrite(plan)));
-    result = new MetadataRewriter(scanPlanner).rewritePlan(rewritePlan(result, estimator, stagePlanner));
+    result =
+        new MetadataRewriter(scanPlanner).rewritePlan(rewritePlan(result, estimator, stagePlanner));
     if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
       result =
           new TopNAggregationRewriter(

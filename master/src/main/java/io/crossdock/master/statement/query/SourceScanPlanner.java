@@ -1,7 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import java.util.OptionalLong;
-import io.crossdock.plan.SortKey;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -10,6 +8,7 @@ import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.scan.ScanInput;
@@ -21,6 +20,7 @@ import io.crossdock.vector.ScalarValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

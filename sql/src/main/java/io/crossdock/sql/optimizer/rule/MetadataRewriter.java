@@ -1,24 +1,24 @@
 package io.crossdock.sql.optimizer.rule;
 
 import io.crossdock.plan.AggregateCall;
-import java.util.ArrayList;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.plan.ScanPlanner;
-import java.util.Set;
-import io.crossdock.plan.SortKey;
 import io.crossdock.plan.PlanNode.Aggregate;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.PlanNode.TopN;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.SortKey;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spares a scan of many files those that a table's metadata makes unnecessary. {@code count(*)}
@@ -41,7 +41,9 @@ public final class MetadataRewriter {
     return switch (Plans.mapChangedInputs(original, this::rewriteNode)) {
       case TopN topN when !topN.keys().isEmpty() -> rewriteTopN(topN);
       case Aggregate aggregate
-          when aggregate.groupKeys().isEmpty() && !aggregate.calls().isEmpty() && aggregate.step() == PlanNode.AggregateStep.SINGLE ->
+          when aggregate.groupKeys().isEmpty()
+              && !aggregate.calls().isEmpty()
+              && aggregate.step() == PlanNode.AggregateStep.SINGLE ->
           rewriteAggregate(aggregate);
       case PlanNode other -> other;
     };
@@ -59,8 +61,11 @@ public final class MetadataRewriter {
   private PlanNode rewriteTopN(TopN topN) {
     TableScan scan = findLargeScan(topN.input());
     SortKey key = topN.keys().getFirst();
-    Expression condition = scan == null ? null : findCondition(topN.input(), scan, key, topN.count());
-    return condition == null ? topN : new TopN(addCondition(topN.input(), condition), topN.keys(), topN.count());
+    Expression condition =
+        scan == null ? null : findCondition(topN.input(), scan, key, topN.count());
+    return condition == null
+        ? topN
+        : new TopN(addCondition(topN.input(), condition), topN.keys(), topN.count());
   }
 
   private PlanNode rewriteAggregate(Aggregate aggregate) {
@@ -77,12 +82,17 @@ public final class MetadataRewriter {
         if (rowCount.isEmpty()) {
           return aggregate;
         }
-        outputs.add(new Assignment(call.output(), Expression.Literal.ofLong(call.output().type(), rowCount.getAsLong())));
+        outputs.add(
+            new Assignment(
+                call.output(),
+                Expression.Literal.ofLong(call.output().type(), rowCount.getAsLong())));
         continue;
       }
       Expression condition =
-          Set.of("min", "max").contains(call.name()) && call.arguments().getFirst() instanceof Column column
-              ? findCondition(aggregate.input(), scan, new SortKey(column, call.name().equals("min"), false), 1)
+          Set.of("min", "max").contains(call.name())
+                  && call.arguments().getFirst() instanceof Column column
+              ? findCondition(
+                  aggregate.input(), scan, new SortKey(column, call.name().equals("min"), false), 1)
               : null;
       if (condition == null) {
         return aggregate;
@@ -94,15 +104,25 @@ public final class MetadataRewriter {
     if (extremes.isEmpty()) {
       return new Project(new PlanNode.Values(List.of(), List.of(List.of())), outputs);
     }
-    PlanNode input = addCondition(aggregate.input(), conditions.size() == 1 ? conditions.getFirst() : new Expression.Or(conditions));
+    PlanNode input =
+        addCondition(
+            aggregate.input(),
+            conditions.size() == 1 ? conditions.getFirst() : new Expression.Or(conditions));
     return new Project(new Aggregate(input, List.of(), extremes, aggregate.step()), outputs);
   }
 
-  /** Returns a condition on {@code scan} that the first {@code rowCount} rows of {@code node} pass. */
-  private @Nullable Expression findCondition(PlanNode node, TableScan scan, SortKey key, long rowCount) {
+  /**
+   * Returns a condition on {@code scan} that the first {@code rowCount} rows of {@code node} pass.
+   */
+  private @Nullable Expression findCondition(
+      PlanNode node, TableScan scan, SortKey key, long rowCount) {
     if (node instanceof Project project) {
       return Plans.getDefinitions(project).get(key.column()) instanceof Column source
-          ? findCondition(project.input(), scan, new SortKey(source, key.isAscending(), key.nullsFirst()), rowCount)
+          ? findCondition(
+              project.input(),
+              scan,
+              new SortKey(source, key.isAscending(), key.nullsFirst()),
+              rowCount)
           : null;
     }
     OptionalLong threshold = scanPlanner.findThreshold(scan, key, rowCount);
@@ -111,17 +131,24 @@ public final class MetadataRewriter {
     }
     Expression comparison =
         new Expression.Comparison(
-            key.isAscending() ? ComparisonOperator.LESS_OR_EQUAL : ComparisonOperator.GREATER_OR_EQUAL,
+            key.isAscending()
+                ? ComparisonOperator.LESS_OR_EQUAL
+                : ComparisonOperator.GREATER_OR_EQUAL,
             key.column(),
             Expression.Literal.ofLong(key.column().type(), threshold.getAsLong()));
-    return key.nullsFirst() ? new Expression.Or(List.of(comparison, new Expression.IsNull(key.column()))) : comparison;
+    return key.nullsFirst()
+        ? new Expression.Or(List.of(comparison, new Expression.IsNull(key.column())))
+        : comparison;
   }
 
   private static PlanNode addCondition(PlanNode node, Expression condition) {
     if (!(node instanceof TableScan scan)) {
       return node.mapInputs(input -> addCondition(input, condition));
     }
-    Expression filter = Expressions.combineConjuncts(Plans.concatenate(Expressions.splitConjuncts(scan.filter()), List.of(condition)));
-    return new TableScan(scan.scanId(), scan.source(), scan.columns(), filter, scan.outputs(), scan.isReplicated());
+    Expression filter =
+        Expressions.combineConjuncts(
+            Plans.concatenate(Expressions.splitConjuncts(scan.filter()), List.of(condition)));
+    return new TableScan(
+        scan.scanId(), scan.source(), scan.columns(), filter, scan.outputs(), scan.isReplicated());
   }
 }
