@@ -67,6 +67,7 @@ import io.crossdock.scheduler.membership.WorkerClockQuorum;
 import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.membership.WorkerVerifier;
 import io.crossdock.scheduler.placement.PlacementManager;
+import io.crossdock.scheduler.placement.ShardTable;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.scheduler.stage.RecentQueries;
 import io.crossdock.scheduler.stage.StageSummary;
@@ -284,6 +285,7 @@ public final class MasterServer implements AutoCloseable {
     sessionFactory =
         new MasterSessionFactory(services, this::waitForLeader, options.ldapDirectory());
 
+    systemCatalog.addTable(ShardTable.createTable(placement::getMap, workers));
     new NodeVersions(context, masters).addTo(systemCatalog);
     new ClusterTables(config, log, masters, workers).addTo(systemCatalog);
     systemCatalog.addTable(
