@@ -1,7 +1,7 @@
 package io.crossdock.worker;
 
 import com.google.common.base.Ticker;
-import io.crossdock.connectors.cache.ClusterCache;
+import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
@@ -24,6 +24,7 @@ import io.crossdock.protocol.MasterMessage.StartTasks;
 import io.crossdock.protocol.MasterMessage.WorkerDisplaced;
 import io.crossdock.protocol.MasterMessage.WorkerList;
 import io.crossdock.protocol.MasterMessage.WorkerListChange;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage;
@@ -88,7 +89,8 @@ public final class WorkerServer implements AutoCloseable {
 
   private final WorkerContext context;
   private final DataDirectory dataDirectory;
-  private final ClusterCache diskCache;
+  private final ShardStore shardStore;
+  private final ShardReporter shardReporter;
   private final DerivedDataService derivedData;
   private final TaskManager tasks;
   private final StreamWorker streams;
@@ -119,14 +121,14 @@ public final class WorkerServer implements AutoCloseable {
             config.failureDomain(),
             config.coreCount(),
             config.memoryBytes());
-    diskCache =
-        new ClusterCache(
-            new ClusterCache.Config(
+    shardStore =
+        new ShardStore(
+            new ShardStore.Config(
+                config.name(),
                 dataDirectory.getCacheDirectory(),
                 config.diskCacheBytes(),
                 config.diskCacheBytes() + config.diskCacheGrowthBytes(),
                 config.coreCount()),
-            PeerDirectory.toCacheMember(info),
             blobStore,
             ioScheduler,
             transport);
@@ -134,7 +136,7 @@ public final class WorkerServer implements AutoCloseable {
         new EntryStore(
             dataDirectory.getDerivedDirectory(),
             config.getDerivedDataLimitBytes(),
-            diskCache::getReclaimableBytes,
+            shardStore::getReclaimableBytes,
             Ticker.systemTicker());
     CopyReaders copyReaders = new CopyReaders(derivedEntries, transport);
     LocalBuckets buckets = new LocalBuckets(derivedEntries);
@@ -142,7 +144,7 @@ public final class WorkerServer implements AutoCloseable {
     Connectors connectors =
         new Connectors(
             blobStore,
-            diskCache,
+            shardStore,
             copyReaders,
             ioScheduler,
             memoryPool,
@@ -173,7 +175,7 @@ public final class WorkerServer implements AutoCloseable {
     derivedData = new DerivedDataService(context, copyReaders, buckets);
     tasks = new TaskManager(context);
     streams = new StreamWorker(context);
-    peers = new PeerDirectory(info, store, diskCache, blobStore);
+    peers = new PeerDirectory(info, store, shardStore, blobStore);
     masterLinks =
         new MasterLinks(
             master -> new MasterLink(transport, master, info, timer, this::removeMaster));
@@ -182,7 +184,9 @@ public final class WorkerServer implements AutoCloseable {
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
-    new DeletionReceiver(context, diskCache, derivedData, streams).registerHandlers();
+    shardReporter = new ShardReporter(dataDirectory.loadStoreId(), shardStore);
+    shardReporter.registerHandlers(context, peers);
+    new DeletionReceiver(context, shardStore, derivedData, streams).registerHandlers();
     HeapGuard.addPool(memoryPool);
   }
 
@@ -195,7 +199,7 @@ public final class WorkerServer implements AutoCloseable {
     try (DataDirectory directory = DataDirectory.lock(dataDirectory)) {
       LocalFiles.deleteRecursively(directory.getSegmentDirectory());
       return Files.getFileStore(dataDirectory).getUsableSpace()
-          + ClusterCache.measureDirectory(directory.getCacheDirectory());
+          + ShardStore.measureDirectory(directory.getCacheDirectory());
     }
   }
 
@@ -228,7 +232,7 @@ public final class WorkerServer implements AutoCloseable {
     server.warmUp(warmUpDuration);
     server.masterLinks.applyList(new MasterList(0, config.masters()));
     if (config.diskCacheGrowthBytes() > 0) {
-      server.scheduleRepeatedly(server::adaptDiskCache, DISK_CACHE_ADAPTATION_INTERVAL);
+      server.scheduleRepeatedly(server::adaptShardStore, DISK_CACHE_ADAPTATION_INTERVAL);
     }
     server.scheduleRepeatedly(server::sendHeartbeats, Duration.ofMillis(HEARTBEAT_INTERVAL_MILLIS));
     server.scheduleRepeatedly(
@@ -268,11 +272,11 @@ public final class WorkerServer implements AutoCloseable {
   }
 
   /** Measures the free space on an I/O thread, so that a stalled disk delays no heartbeat. */
-  private void adaptDiskCache() {
+  private void adaptShardStore() {
     File directory = context.config().dataDirectory().toFile();
     context
         .ioScheduler()
-        .run(IoClass.QUERY, () -> diskCache.adaptCapacity(directory.getUsableSpace()));
+        .run(IoClass.QUERY, () -> shardStore.adaptCapacity(directory.getUsableSpace()));
   }
 
   private void scheduleRepeatedly(Runnable action, Duration interval) {
@@ -305,6 +309,10 @@ public final class WorkerServer implements AutoCloseable {
       case StartStage stage -> tasks.startStage(stage, master);
       case MasterMessage.AddCommits commits -> tasks.addCommits(commits);
       case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
+      case MasterMessage.GrantShards(AttemptId attempt, ShardGrant grant) ->
+          tasks.addGrant(attempt, grant);
+      case MasterMessage.UpdateSplitCache update -> tasks.updateSplitCache(update, master);
+      case MasterMessage.AttachSplits splits -> tasks.attachSplits(splits, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);
       case FinishStage(String jobId, long epoch, int stageId) ->
           tasks.finishStage(jobId, epoch, stageId);
@@ -313,7 +321,7 @@ public final class WorkerServer implements AutoCloseable {
       case ReleaseJob(String jobId, long epoch) -> tasks.releaseJob(jobId, epoch);
       case AdoptJob adoption -> origin.reply(tasks.adoptJob(adoption, master));
       case MasterMessage.Probe _ -> master.send(Lane.CONTROL, new WorkerMessage.ProbeReply());
-      case MasterMessage.SuspectPeers suspects -> suspects.peers().forEach(diskCache::suspectPeer);
+      case MasterMessage.SuspectPeers suspects -> suspects.peers().forEach(shardStore::suspectPeer);
       case ListTasks _ -> origin.reply(new RunningTasks(tasks.listDrivers()));
     }
   }
@@ -390,6 +398,7 @@ public final class WorkerServer implements AutoCloseable {
                 .toList(),
             System.currentTimeMillis());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
+    shardReporter.reportShards(listMasters());
     derivedData.reportEntries(listMasters(), tasks.getOldestJobAge());
     heartbeatCount.incrementAndGet();
   }
@@ -415,8 +424,8 @@ public final class WorkerServer implements AutoCloseable {
 
   /**
    * Prepares a planned stop: asks the masters for no new tasks, waits for the running ones and for
-   * streams to move, and replicates their output. Returns after a minute at the latest; what
-   * remains is recovered as after a crash.
+   * streams and last replicas of shards to move, and replicates their output. Returns after a
+   * minute at the latest; what remains is recovered as after a crash.
    */
   public void drain() {
     LOG.info("Worker {} is draining", context.config().name());
@@ -426,7 +435,7 @@ public final class WorkerServer implements AutoCloseable {
     try {
       do {
         Thread.sleep(DRAIN_NOTICE_PERIOD);
-      } while ((tasks.getTaskCount() > 0 || streams.hasTasks())
+      } while ((tasks.getTaskCount() > 0 || streams.hasTasks() || peers.isSupplyingLastReplica())
           && deadlineNanos - System.nanoTime() > 0);
       context
           .segmentStore()
@@ -464,7 +473,7 @@ public final class WorkerServer implements AutoCloseable {
     derivedData.close();
     context.cpuScheduler().close();
     context.segmentStore().close();
-    diskCache.close();
+    shardStore.close();
     context.ioScheduler().close();
     context.blobStore().close();
     dataDirectory.close();

@@ -9,6 +9,7 @@ import io.crossdock.protocol.WorkerMessage.LiveJobs;
 import io.crossdock.protocol.WorkerMessage.Register;
 import io.crossdock.protocol.derived.CopyReport;
 import io.crossdock.protocol.derived.EntryReport;
+import io.crossdock.protocol.placement.ShardReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NettyTransport;
@@ -56,6 +57,7 @@ final class FakeMaster implements AutoCloseable {
         });
     transport.registerHandler(EntryReport.class, (_, _) -> {});
     transport.registerHandler(CopyReport.class, (_, _) -> {});
+    transport.registerHandler(ShardReport.class, (_, _) -> {});
     transport.startAccepting();
   }
 

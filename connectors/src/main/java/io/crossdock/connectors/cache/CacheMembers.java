@@ -1,49 +1,83 @@
 package io.crossdock.connectors.cache;
 
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.CachePlacement;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
-/** The workers among which this worker finds the owners of a section. Immutable. */
-public final class CacheMembers {
-  /** One worker process. */
-  public record Member(String name, long incarnation, NodeAddress address) {}
-
-  private final Member localMember;
-  private final List<Member> members;
-  private final CachePlacement placement;
-
-  /** The names of {@code peers} and {@code localMember} are distinct. */
-  public CacheMembers(Member localMember, Collection<Member> peers) {
-    this.localMember = localMember;
-    members = Stream.concat(Stream.of(localMember), peers.stream()).toList();
-    placement = new CachePlacement(members.stream().map(Member::name).toList());
+/** The placement map and the live workers, as this worker knows them. Immutable. */
+final class CacheMembers {
+  /**
+   * What this worker is for a section. A filling replica, or a reader of a shared one, is first.
+   */
+  enum Role {
+    NONE,
+    SECOND,
+    FIRST
   }
 
-  boolean isLocal(Member member) {
-    return member.equals(localMember);
+  final String localName;
+  final PlacementMap map;
+  private final int localIndex;
+  private final Map<String, NodeAddress> peerAddressesByName;
+
+  /** {@code peerAddressesByName} lacks {@code localName}. */
+  CacheMembers(String localName, Map<String, NodeAddress> peerAddressesByName, PlacementMap map) {
+    this.localName = localName;
+    this.peerAddressesByName = peerAddressesByName;
+    this.map = map;
+    localIndex = map.workerNames().indexOf(localName);
   }
 
-  boolean containsAddress(NodeAddress address) {
-    return members.stream().anyMatch(member -> member.address().equals(address));
+  boolean isInMap() {
+    return localIndex >= 0;
   }
 
-  boolean isOwnedLocally(Section section) {
-    return listOwners(section).contains(localMember);
+  Role findRole(Section section) {
+    int shard = map.findShard(section.placementHash());
+    if (section.isShared()
+        || isLocal(map.firstReplicas()[shard])
+        || isLocal(map.fillingReplicas()[shard])) {
+      return Role.FIRST;
+    }
+    return isLocal(map.secondReplicas()[shard]) ? Role.SECOND : Role.NONE;
   }
 
-  /** Returns the first owner, and then the second if there is another worker. */
-  List<Member> listOwners(Section section) {
-    CachePlacement.Owners owners =
-        placement.findOwners(section.blob().location(), section.startOffset());
-    return members.size() == 1
-        ? members
-        : List.of(members.get(owners.firstIndex()), members.get(owners.secondIndex()));
+  private boolean isLocal(int workerIndex) {
+    return workerIndex != PlacementMap.NONE && workerIndex == localIndex;
   }
 
-  List<Member> listRemoteOwners(Section section) {
-    return listOwners(section).stream().filter(owner -> !isLocal(owner)).toList();
+  /** Returns the names of the replicas that are live or this worker, the first replica first. */
+  List<String> listLiveReplicas(long placementHash) {
+    return map.listReplicas(map.findShard(placementHash)).stream()
+        .filter(name -> name.equals(localName) || peerAddressesByName.containsKey(name))
+        .toList();
+  }
+
+  /** Returns the live replicas other than this worker, the first replica first. */
+  List<NodeAddress> listPeerReplicas(long placementHash) {
+    return map.listReplicas(map.findShard(placementHash)).stream()
+        .map(peerAddressesByName::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Like {@link #listPeerReplicas}, with the filling replica. */
+  List<NodeAddress> listPeerHolders(long placementHash) {
+    int filling = map.fillingReplicas()[map.findShard(placementHash)];
+    return Stream.concat(
+            listPeerReplicas(placementHash).stream(),
+            Stream.ofNullable(
+                filling == PlacementMap.NONE
+                    ? null
+                    : peerAddressesByName.get(map.workerNames().get(filling))))
+        .toList();
+  }
+
+  /** Requires the name of a live peer. */
+  NodeAddress getAddress(String name) {
+    return Objects.requireNonNull(peerAddressesByName.get(name));
   }
 }

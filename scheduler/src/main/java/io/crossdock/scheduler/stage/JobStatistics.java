@@ -112,6 +112,10 @@ final class JobStatistics {
     lastEventNanos = nowNanos;
   }
 
+  long getElapsedNanos(StageRun stage) {
+    return stageElapsedNanos[stage.stage.id()];
+  }
+
   JobCounters getCounters() {
     return new JobCounters(
         stages.stream().mapToLong(StageRun::countReportedTasks).sum(),
@@ -174,6 +178,8 @@ final class JobStatistics {
   }
 
   private static long countFinishedTasks(StageRun stage) {
-    return stage.isNeeded ? stage.getCommittedCount() : stage.countReportedTasks();
+    return stage.isNeeded
+        ? stage.getCommittedCount() - stage.countVoidTasks()
+        : stage.countReportedTasks();
   }
 }
