@@ -4,7 +4,7 @@ import io.crossdock.exchange.RelayRoute;
 import io.crossdock.plan.Split;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The share of a stage's input that one attempt reads.
@@ -19,6 +19,8 @@ import java.util.Objects;
  * @param inputBytes an estimate of the size of its partitions, or 0
  * @param rangeSplits the splits of each of several key ranges, in place of {@code splits}; or empty
  * @param relayRoutes by input stage id; an input without one is read from its holders
+ * @param firstGrant if not null, the attempt reads this and later grants, in place of {@code
+ *     splits} and the partitions
  */
 public record TaskAssignment(
     AttemptId attempt,
@@ -30,11 +32,8 @@ public record TaskAssignment(
     int driverCount,
     long inputBytes,
     List<Map<Integer, List<Split>>> rangeSplits,
-    Map<Integer, RelayRoute> relayRoutes) {
-  public TaskAssignment {
-    // A master of an earlier version sends none.
-    relayRoutes = Objects.requireNonNullElse(relayRoutes, Map.of());
-  }
+    Map<Integer, RelayRoute> relayRoutes,
+    @Nullable ShardGrant firstGrant) {
 
   /** Creates the assignment of an attempt that has one driver and is not isolated. */
   public TaskAssignment(
@@ -43,17 +42,7 @@ public record TaskAssignment(
       int firstPartition,
       int endPartition,
       Map<Integer, ProducerRange> producerRanges) {
-    this(
-        attempt,
-        splits,
-        firstPartition,
-        endPartition,
-        producerRanges,
-        false,
-        1,
-        0,
-        List.of(),
-        Map.of());
+    this(attempt, splits, firstPartition, endPartition, producerRanges, false, 1);
   }
 
   /** Creates an assignment of at most one key range, whose input has an unknown size. */
@@ -75,7 +64,8 @@ public record TaskAssignment(
         driverCount,
         0,
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** Returns the splits of one of the attempt's key ranges, by scan id. */

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -47,6 +48,7 @@ public final class QueryScheduler implements Membership.Listener {
   private final CopyInventory copyInventory = new CopyInventory();
 
   private final Executor executor;
+  private final LongSupplier nanoClock;
   private final Map<String, JobMailbox> jobs = new ConcurrentHashMap<>();
   private final StageHistory stageHistory = new StageHistory();
   private final RetryBudgets budgets = new RetryBudgets();
@@ -58,12 +60,18 @@ public final class QueryScheduler implements Membership.Listener {
   private boolean isBatchThrottled;
 
   public QueryScheduler() {
-    this(MAILBOX_THREADS);
+    this(MAILBOX_THREADS, System::nanoTime);
   }
 
-  /** Given the same events and the same order of {@code executor}, it sends the same messages. */
+  /** Creates a scheduler whose time does not advance. */
   QueryScheduler(Executor executor) {
+    this(executor, () -> 0);
+  }
+
+  /** Given the same events, times and order of {@code executor}, it sends the same messages. */
+  QueryScheduler(Executor executor, LongSupplier nanoClock) {
     this.executor = executor;
+    this.nanoClock = nanoClock;
   }
 
   /**
@@ -73,7 +81,13 @@ public final class QueryScheduler implements Membership.Listener {
   public RunningJob submitJob(JobSpec spec) {
     JobMailbox mailbox =
         new JobMailbox(
-            spec, budgets, copyInventory, this::getPlacementMap, executor, this::removeJob);
+            spec,
+            budgets,
+            copyInventory,
+            this::getPlacementMap,
+            executor,
+            nanoClock,
+            this::removeJob);
     JobMailbox previous;
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> current = workers;
@@ -128,7 +142,12 @@ public final class QueryScheduler implements Membership.Listener {
   /** Advances the time of the workers' health and of all jobs. */
   public void handleTick() {
     synchronized (this) {
-      boolean hasMoreWorkers = WorkerAvoidance.updateAvoidance(workers.values(), isStarved());
+      WorkerSpeed.markSlowWorkers(
+          workers.values().stream()
+              .filter(WorkerSlots::isActive)
+              .map(WorkerSlots::getSpeed)
+              .toList());
+      boolean hasMoreWorkers = Suspicion.updateSuspicions(workers.values(), isStarved());
       boolean isDiskShort = workers.values().stream().anyMatch(WorkerSlots::isDiskShort);
       enqueueForAllJobs(job -> {
         job.handleTick(isDiskShort);
@@ -173,7 +192,7 @@ public final class QueryScheduler implements Membership.Listener {
 
   /** Like {@link #listBucketHolders}, without those that are warming up. */
   public List<LiveWorker> listActiveBucketHolders() {
-    return listWorkers(worker -> worker.isActive() && worker.canHoldBuckets());
+    return listWorkers(WorkerSlots::isActive);
   }
 
   /** Returns the workers on which bucketed copies are placed, in name order. */
@@ -269,6 +288,8 @@ public final class QueryScheduler implements Membership.Listener {
     switch (message) {
       case TaskFinished report ->
           postReport(report.attempt(), job -> job.handleTaskFinished(report, worker));
+      case WorkerMessage.ClaimShards(AttemptId attempt) ->
+          postReport(attempt, job -> job.handleClaim(attempt, worker));
       case TaskFailed report ->
           postReport(report.attempt(), job -> job.handleTaskFailed(report, worker));
       case InputLost report ->

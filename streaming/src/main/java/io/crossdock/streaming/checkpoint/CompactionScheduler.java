@@ -9,8 +9,8 @@ import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.FileChanges;
-import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import java.util.HashMap;
@@ -20,7 +20,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the small files that checkpoints append, one table of the job at a time. Not thread-safe.
+ * Merges the small files that checkpoints append, one table of a deployment at a time. Not
+ * thread-safe.
  */
 final class CompactionScheduler {
   private static final int CHECK_INTERVAL_FILES = 16;
@@ -29,27 +30,36 @@ final class CompactionScheduler {
 
   private final MetadataLog log;
   private final StreamTables tables;
-  private final JobEpoch job;
+  private final DeploymentId deployment;
   private final Map<String, StreamOutput> outputs = new HashMap<>();
   // The files appended since each table was last examined, least recently examined first.
   private final Map<Target, Integer> appendedFileCounts = new LinkedHashMap<>();
   private long nextCompactionId;
   private @Nullable Target runningTarget;
   private StreamCommand.@Nullable CompactFiles runningCommand;
-  private CheckpointLog.@Nullable Compaction finished;
+  private CheckpointTables.@Nullable Compaction finished;
 
   CompactionScheduler(
-      MetadataLog log, StreamTables tables, JobEpoch job, CheckpointLog.EpochStart start) {
+      MetadataLog log, StreamTables tables, DeploymentId deployment, DeploymentStart start) {
     this.log = log;
     this.tables = tables;
-    this.job = job;
+    this.deployment = deployment;
     start.outputs().forEach(output -> outputs.put(output.getId(), output));
-    nextCompactionId = start.progress().nextCompactionId();
+    nextCompactionId = start.firstCompactionId();
   }
 
   /** Returns the compaction that the next checkpoint must include. */
-  CheckpointLog.@Nullable Compaction getFinishedCompaction() {
+  CheckpointTables.@Nullable Compaction getFinishedCompaction() {
     return finished;
+  }
+
+  boolean isRunning() {
+    return runningCommand != null && finished == null;
+  }
+
+  /** Returns the id that follows a commit with {@link #getFinishedCompaction}. */
+  long getNextCompactionId() {
+    return nextCompactionId + (finished == null ? 0 : 1);
   }
 
   void recordResult(StreamReport.FilesCompacted result) {
@@ -59,7 +69,8 @@ final class CompactionScheduler {
       List<String> inputPaths =
           runningCommand.fileGroups().stream().flatMap(List::stream).map(FileSplit::path).toList();
       finished =
-          new CheckpointLog.Compaction(
+          new CheckpointTables.Compaction(
+              runningTarget.spec().outputId(),
               runningTarget.tableId(),
               runningCommand.target().directory(),
               result.error() == null
@@ -72,14 +83,15 @@ final class CompactionScheduler {
    * Notes a commit, which included {@link #getFinishedCompaction}, and returns a compaction to
    * start. Blocks.
    */
-  StreamCommand.@Nullable CompactFiles planAfterCommit(PendingCheckpoint checkpoint) {
+  StreamCommand.@Nullable CompactFiles planAfterCommit(
+      PendingCheckpoint checkpoint, boolean mayStart) {
     countAppendedFiles(checkpoint);
     if (finished != null) {
       nextCompactionId++;
       finished = null;
       runningCommand = null;
     }
-    if (runningCommand != null) {
+    if (runningCommand != null || !mayStart) {
       return null;
     }
     runningTarget =
@@ -101,7 +113,11 @@ final class CompactionScheduler {
             target.spec().getCompactionDirectory(target.table().directory(), nextCompactionId);
         runningCommand =
             new StreamCommand.CompactFiles(
-                job, nextCompactionId, target.table().withDirectory(directory), fileGroups);
+                deployment.job(),
+                deployment.number(),
+                nextCompactionId,
+                target.table().withDirectory(directory),
+                fileGroups);
       }
     }
     return runningCommand;
