@@ -251,7 +251,7 @@ final class OptimizerTest {
     String join =
         "SELECT e.shipment_id, event_id, event_time, consignee, promised_time, service_level, quoted_charge FROM shipment_events e JOIN route_plans p ON ";
     assertThat(FreightSchema.explainWrite("s3://lake/t", join + "e.shipment_id = p.shipment_id"))
-        .containsPattern("Sort .*shipment_id");
+        .containsPattern("HashJoin .*\\n +Sort by shipment_id");
     assertThat(FreightSchema.explainWrite("/lake/t", join + "e.shipment_id = p.shipment_id"))
         .doesNotContain("Sort");
     assertThat(FreightSchema.explainWrite("s3://lake/t", join + "e.event_id = p.shipment_id"))

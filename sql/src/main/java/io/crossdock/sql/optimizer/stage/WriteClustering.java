@@ -1,5 +1,8 @@
 package io.crossdock.sql.optimizer.stage;
 
+import org.jspecify.annotations.Nullable;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Filter;
@@ -19,10 +22,10 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Sorts each task's output of a partitioned join by the join key, before an unsorted write to S3.
- * The copies of a joined row then form runs, which compress to a fraction, and the store's
- * bandwidth limits such a write. On a local disk, the sort costs more than it saves. See
- * journal/table-write-bytes.md.
+ * Sorts the probe rows of each partition of a join by the join key, before an unsorted write to S3.
+ * The copies of a build row then form runs, which compress to a fraction, and the store's bandwidth
+ * limits such a write. The copies of a probe row are adjacent anyway. See
+ * journal/table-write-bytes.md and journal/parquet-writer.md.
  */
 record WriteClustering(CardinalityEstimator estimator, OptimizerSettings settings) {
   /** The share of the written bytes that must be repetitions. */
@@ -30,53 +33,48 @@ record WriteClustering(CardinalityEstimator estimator, OptimizerSettings setting
 
   /** {@code input} is the fragment of the input of {@code write}. */
   Fragment sortInput(TableWrite write, Fragment input) {
-    List<SortKey> keys =
-        input.partitionKeys().stream()
-            .flatMap(key -> write.columns().stream().filter(key::contains).limit(1))
-            .map(SortKey::ofAscending)
-            .toList();
-    boolean isBeneficial =
-        settings.isEnabled(Rewrite.WRITE_CLUSTERING)
+    List<Set<Column>> keys = input.partitionKeys();
+    boolean isApplicable = settings.isEnabled(Rewrite.WRITE_CLUSTERING)
             && BlobStores.isRemote(write.target().directory())
             && write.target().compression() != WriteTarget.Compression.NONE
             && write.changes() == null
-            && !keys.isEmpty()
-            && keys.size() == input.partitionKeys().size()
-            && estimateRepeatedFraction(write.input(), input.partitionKeys(), write.columns())
-                >= MIN_REPEATED_FRACTION;
-    return isBeneficial ? input.withRoot(new Sort(input.root(), keys)) : input;
+            && !keys.isEmpty();
+    // Only the logical plan has estimates.
+    Join logical = isApplicable ? findJoin(write.input(), keys) : null;
+    Join planned = findJoin(input.root(), keys);
+    return logical != null && planned != null && estimateRepeatedFraction(logical, write.columns()) >= MIN_REPEATED_FRACTION
+        ? input.withRoot(sortProbe(input.root(), planned))
+        : input;
   }
 
-  private double estimateRepeatedFraction(
-      PlanNode node, List<Set<Column>> keys, List<Column> columns) {
+  /** Returns the join on {@code keys} whose order of rows {@code node} keeps. */
+  private static @Nullable Join findJoin(PlanNode node, List<Set<Column>> keys) {
     return switch (node) {
-      case Join join
-          when keys.stream()
-              .allMatch(key -> join.keys().stream().anyMatch(pair -> key.contains(pair.left()))) ->
-          join.getInputs().stream()
-                  .mapToDouble(side -> estimateRepeatedBytes(join, side, columns))
-                  .sum()
-              / CardinalityEstimator.getRowBytes(columns);
-      case Project _, Filter _, Join _ ->
-          estimateRepeatedFraction(node.getInputs().getFirst(), keys, columns);
-      default -> 0;
+      case Join join when keys.stream().allMatch(key -> join.keys().stream().anyMatch(pair -> key.contains(pair.left()))) -> join;
+      case Project _, Filter _, Join _ -> findJoin(node.getInputs().getFirst(), keys);
+      default -> null;
     };
   }
 
-  /** Returns the mean bytes of an output row that repeat a row of {@code side}. */
-  private double estimateRepeatedBytes(Join join, PlanNode side, List<Column> columns) {
-    boolean isLeft = side == join.left();
-    Estimate other = estimator.getEstimate(isLeft ? join.right() : join.left());
-    List<Column> otherKeys =
-        join.keys().stream().map(pair -> isLeft ? pair.right() : pair.left()).toList();
+  private static PlanNode sortProbe(PlanNode node, Join join) {
+    if (node != join) {
+      return node.mapInputs(input -> input == node.getInputs().getFirst() ? sortProbe(input, join) : input);
+    }
+    List<SortKey> keys = join.keys().stream().map(pair -> SortKey.ofAscending(pair.left())).toList();
+    return Plans.replaceInputs(join, new Sort(join.left(), keys), join.right(), join.isBroadcast());
+  }
+
+  /** Returns the share of an output row's bytes that repeat a build row. */
+  private double estimateRepeatedFraction(Join join, List<Column> columns) {
+    Estimate probe = estimator.getEstimate(join.left());
+    List<Column> probeKeys = join.keys().stream().map(JoinKey::left).toList();
     // A filter, such as one on time, tends to keep all rows of a key or none.
-    ColumnEstimate firstKey = other.getColumn(otherKeys.getFirst());
-    double matchCount =
-        otherKeys.size() == 1
-            ? Math.max(other.rowCount(), firstKey.sourceRowCount()) / firstKey.domainSize()
-            : other.rowCount() / other.getGroupCount(otherKeys);
+    ColumnEstimate firstKey = probe.getColumn(probeKeys.getFirst());
+    double matchCount = probeKeys.size() == 1
+            ? Math.max(probe.rowCount(), firstKey.sourceRowCount()) / firstKey.domainSize()
+            : probe.rowCount() / probe.getGroupCount(probeKeys);
     return (1 - 1 / Math.max(1, matchCount))
-        * CardinalityEstimator.getRowBytes(
-            columns.stream().filter(side.getOutputColumns()::contains).toList());
+        * CardinalityEstimator.getRowBytes(columns.stream().filter(join.right().getOutputColumns()::contains).toList())
+        / CardinalityEstimator.getRowBytes(columns);
   }
 }
