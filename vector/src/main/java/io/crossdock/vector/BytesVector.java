@@ -139,15 +139,20 @@ public final class BytesVector extends VariableWidthVector {
       return VectorHasher.computeBytesWord(left, leftStart, length)
           ^ VectorHasher.computeBytesWord(right, rightStart, length);
     }
-    int lastOffset = length - Long.BYTES;
-    long difference =
-        (long) LONGS.get(left, leftStart + lastOffset)
-            ^ (long) LONGS.get(right, rightStart + lastOffset);
-    for (int offset = 0; offset < lastOffset; offset += Long.BYTES) {
-      difference |=
-          (long) LONGS.get(left, leftStart + offset) ^ (long) LONGS.get(right, rightStart + offset);
-    }
-    return difference;
+    // The last four words overlap, so that the lengths from 8 to 32 take the same branches.
+    int last = length - Long.BYTES;
+    int span = Math.min(last, 3 * Long.BYTES);
+    int step = (span + 1) / 3;
+    long difference = compareWords(left, leftStart, right, rightStart, last)
+        | compareWords(left, leftStart, right, rightStart, last - step)
+        | compareWords(left, leftStart, right, rightStart, last - span + step)
+        | compareWords(left, leftStart, right, rightStart, last - span);
+    int prefixLength = last - span;
+    return prefixLength == 0 ? difference : difference | (Arrays.mismatch(left, leftStart, leftStart + prefixLength, right, rightStart, rightStart + prefixLength) + 1);
+  }
+
+  private static long compareWords(byte[] left, int leftStart, byte[] right, int rightStart, int offset) {
+    return (long) LONGS.get(left, leftStart + offset) ^ (long) LONGS.get(right, rightStart + offset);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.crossdock.vector;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.vector.ScalarValue.DoubleValue;
@@ -172,5 +174,23 @@ final class VectorTest {
                   .map(field -> createRandomValue(field.type(), hasNulls, random))
                   .toList());
     };
+  }
+
+  @Test
+  void eachByteOfAStringChangesItsComparisonAndItsTransientWord() {
+    for (int length = 1; length < 100; length++) {
+      BytesVector strings = new BytesVector(DataType.TEXT);
+      strings.appendString("a".repeat(length));
+      strings.appendString("a".repeat(length));
+      for (int index = 0; index < length; index++) {
+        strings.appendString("a".repeat(index) + "b" + "a".repeat(length - index - 1));
+      }
+      Set<Long> words = new HashSet<>();
+      for (int row = 0; row < strings.getSize(); row++) {
+        assertThat(strings.computeDifference(0, strings, row) == 0).isEqualTo(row < 2);
+        words.add(VectorHasher.computeTransientWord(strings.getData(), strings.getStarts()[row], length));
+      }
+      assertThat(words).hasSize(length + 1);
+    }
   }
 }

@@ -1,5 +1,8 @@
 package io.crossdock.connectors.parquet;
 
+import java.util.ArrayList;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DictionaryVector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,6 +140,28 @@ class RoundTripTest {
                   .toList()
                   .equals(table.getRows()))
           .isTrue();
+    }
+  }
+
+  @Test
+  void preservesRunsOfALargeDictionary() {
+    Random random = new Random(1);
+    BytesVector entries = new BytesVector(DataType.TEXT);
+    IntStream.range(0, 140_000).forEach(entry -> entries.appendString("name-" + entry / 2));
+    List<RowBatch> batches = new ArrayList<>();
+    for (int batch = 0; batch < 6; batch++) {
+      DictionaryVector names = new DictionaryVector(DataType.TEXT);
+      int[] indexes = names.reset(entries, batch == 3 ? 1 : RowBatch.MAX_ROW_COUNT);
+      for (int row = 0; row < names.getSize(); row++) {
+        indexes[row] = row > 0 && random.nextInt(4) > 0 ? indexes[row - 1] : random.nextInt(entries.getSize());
+      }
+      batches.add(RowBatch.of(names.getSize(), names));
+    }
+    try (ParquetFixture fixture = new ParquetFixture(false)) {
+      WriteTarget target = WriteTarget.of(directory.toString(), List.of(TableColumn.of("name", DataType.TEXT, true)));
+      Path file = Path.of(fixture.writeBatches(target, batches).getFirst().path());
+      TableScan scan = fixture.createFileScan(file);
+      assertRowsEqual(fixture.readRows(scan), batches.stream().flatMap(batch -> ParquetFixture.toRows(batch).stream()).toList(), scan);
     }
   }
 

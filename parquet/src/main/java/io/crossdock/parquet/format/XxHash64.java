@@ -14,11 +14,31 @@ public final class XxHash64 {
   private XxHash64() {}
 
   public static long hashInt(int value) {
-    return finishHash(addInt(PRIME_5 + Integer.BYTES, value));
-  }
+    return finishHash(addInt(PRIME_5 + Integer.BYTES, value)); }
+
+  
 
   public static long hashLong(long value) {
     return finishHash(addLong(PRIME_5 + Long.BYTES, value));
+  }
+
+  /**
+   * Like {@link #hashLong} for each value, or with {@code is32Bits} like {@link #hashInt}. The JIT
+   * vectorizes only short loops.
+   */
+  public static void hashNumbers(long[] values, int count, boolean is32Bits, long[] hashes) {
+    if (is32Bits) {
+      for (int i = 0; i < count; i++) {
+        hashes[i] = addInt(PRIME_5 + Integer.BYTES, values[i]);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        hashes[i] = addLong(PRIME_5 + Long.BYTES, values[i]);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      hashes[i] = finishHash(hashes[i]);
+    }
   }
 
   public static long hashBytes(byte[] data, int offset, int length) {
@@ -69,8 +89,8 @@ public final class XxHash64 {
     return Long.rotateLeft(hash ^ mixLane(0, value), 27) * PRIME_1 + PRIME_4;
   }
 
-  private static long addInt(long hash, int value) {
-    return Long.rotateLeft(hash ^ (Integer.toUnsignedLong(value) * PRIME_1), 23) * PRIME_2
+  private static long addInt(long hash, long value) {
+    return Long.rotateLeft(hash ^ ((value & 0xFFFFFFFFL) * PRIME_1), 23) * PRIME_2
         + PRIME_3;
   }
 

@@ -59,7 +59,7 @@ final class BytesEncoder implements ValueEncoder {
       }
       if (isDictionary && rows != null && values.getSize() <= MAX_TRANSLATED_DICTIONARY_SIZE) {
         translateIndexes((BytesVector) values, rows, offset, count);
-      } else {
+      } else if (isDictionary && rows != null) { addRuns(values, rows, offset, count); } else {
         // The values may be scattered over a join's build side. The cache misses of a copy overlap,
         // and those of the dictionary's branching probes do not.
         copyValues(values, rows, offset, count);
@@ -87,6 +87,21 @@ final class BytesEncoder implements ValueEncoder {
         pendingIndexes,
         pendingIndexCount);
     pendingValues.clear();
+  }
+
+  /** Looks up only the first row of each run of one entry, which a sorted join produces. */
+  private void addRuns(FlatVector entries, int[] rows, int offset, int count) {
+    missingEntries = missingEntries.length < count ? new int[count] : missingEntries;
+    int runCount = 1;
+    missingEntries[0] = rows[offset];
+    for (int i = 1; i < count; i++) { missingEntries[runCount] = rows[offset + i]; runCount += -(rows[offset + i] ^ rows[offset + i - 1]) >>> 31; }
+    copyValues(entries, missingEntries, 0, runCount);
+    movePendingValuesToDictionary();
+    // The expansion runs backwards, because it is in place.
+    for (int i = count - 1; i > 0; i--) {
+      pendingIndexes[pendingIndexCount + i] = pendingIndexes[pendingIndexCount + runCount - 1];
+      runCount -= -(rows[offset + i] ^ rows[offset + i - 1]) >>> 31;
+    }
   }
 
   private void translateIndexes(BytesVector entries, int[] rows, int offset, int count) {

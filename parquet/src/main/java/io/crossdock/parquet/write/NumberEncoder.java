@@ -1,5 +1,7 @@
 package io.crossdock.parquet.write;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.XxHash64;
 import io.crossdock.vector.DoubleVector;
@@ -24,7 +26,13 @@ final class NumberEncoder implements ValueEncoder {
   private static final int MAX_FIRST_PAGE_DICTIONARY_SIZE = 1024;
   private static final int MAX_DICTIONARY_SIZE = 8192;
 
-  /** Deltas of up to this width are kept without trying a dictionary. */
+  /** Deltas decode faster than indexes, so a dictionary must reduce narrow ones to this share. */
+  private static final double MAX_NARROW_DICTIONARY_RATIO = 0.8;
+
+  /** Deltas that keep more than this share of the bits are not worth their decoding. */
+  private static final double MAX_DELTA_RATIO = 0.97;
+
+  /** Beyond this width of the deltas, any small dictionary is used. */
   private static final int COMPACT_BITS_PER_VALUE = 13;
 
   /** In a narrower range, a row group holds most values anyway. */
@@ -49,6 +57,7 @@ final class NumberEncoder implements ValueEncoder {
   private boolean isFirstPage = true;
   private boolean usesDictionary;
   private boolean isPlain;
+ private boolean hasRuns;
 
   NumberEncoder(
       LeafColumn leaf, PageBuffers buffers, ValueSketches sketches, boolean isCompressed) {
@@ -117,47 +126,49 @@ final class NumberEncoder implements ValueEncoder {
     EncodedValues result =
         isFloatingPoint ? summarizeDoubles(encoding, count) : summarizeIntegers(encoding, count);
     if (!usesDictionary) {
-      addHashes(pending, count);
+      addHashes(pending, removeRepeats(count, result));
     }
     isFirstPage = false;
     return result;
   }
 
   private Encoding encodeValues(int count, ByteSink sink) {
-    int start = sink.getSize();
     if (isFirstPage) {
-      isPlain = isFloatingPoint;
+      return encodeFirstPage(count, sink);
     }
-    if (!usesDictionary) {
-      Encoding encoding = encodeWithoutDictionary(count, sink);
-      double bitsPerValue = (sink.getSize() - start) * (double) Byte.SIZE / count;
-      if (isFirstPage
-          && !isPlain
-          && isCompressed
-          && bitsPerValue > Byte.SIZE
-          && hasShortRuns(count)) {
-        isPlain = true;
-        sink.setSize(start);
-        return encodeWithoutDictionary(count, sink);
-      }
-      if (!isFirstPage || bitsPerValue <= COMPACT_BITS_PER_VALUE) {
-        return encoding;
-      }
+    return usesDictionary && tryEncodeIndexes(count, MAX_DICTIONARY_SIZE, sink.getSize(), sink) ? Encoding.RLE_DICTIONARY : encodeWithoutDictionary(count, sink);
+  }
+
+  /** Chooses the encoding of the chunk. */
+  private Encoding encodeFirstPage(int count, ByteSink sink) {
+    int start = sink.getSize();
+    isPlain = isFloatingPoint;
+    hasRuns = hasShortRuns(count);
+    Encoding encoding = encodeWithoutDictionary(count, sink);
+    double bitsPerValue = (sink.getSize() - start) * (double) Byte.SIZE / count;
+    boolean leavesRunsToCodec = !isPlain && isCompressed && bitsPerValue > Byte.SIZE && hasRuns;
+    int sizeLimit = bitsPerValue > COMPACT_BITS_PER_VALUE ? MAX_FIRST_PAGE_DICTIONARY_SIZE : 1 << (int) (bitsPerValue * MAX_NARROW_DICTIONARY_RATIO);
+    if (!leavesRunsToCodec && sizeLimit > 1 && tryEncodeIndexes(count, Math.min(sizeLimit, count / 4), start, sink)) {
+      return Encoding.RLE_DICTIONARY;
     }
+    dictionary.clear();
+    if (leavesRunsToCodec || (!isPlain && bitsPerValue > MAX_DELTA_RATIO * (is32Bits ? Integer.SIZE : Long.SIZE))) {
+      isPlain = true;
+      sink.setSize(start);
+      return encodeWithoutDictionary(count, sink);
+    }
+    return encoding;
+  }
+
+  /** Replaces the bytes from {@code start}, unless the dictionary would exceed {@code sizeLimit}. */
+  private boolean tryEncodeIndexes(int count, int sizeLimit, int start, ByteSink sink) {
     int[] indexes = buffers.getInts(count);
-    int sizeLimit =
-        isFirstPage ? Math.min(MAX_FIRST_PAGE_DICTIONARY_SIZE, count / 4) : MAX_DICTIONARY_SIZE;
     usesDictionary = dictionary.tryAddValues(pending, count, indexes, sizeLimit);
     if (usesDictionary) {
       sink.setSize(start);
       buffers.writeIndexes(indexes, count, dictionary.getSize(), sink);
-      return Encoding.RLE_DICTIONARY;
     }
-    if (isFirstPage) {
-      dictionary.clear();
-      return getDirectEncoding();
-    }
-    return encodeWithoutDictionary(count, sink);
+    return usesDictionary;
   }
 
   private boolean hasShortRuns(int count) {
@@ -168,9 +179,7 @@ final class NumberEncoder implements ValueEncoder {
     return count >= runCount * MIN_SHORT_RUN_LENGTH && count <= runCount * MAX_SHORT_RUN_LENGTH;
   }
 
-  private Encoding getDirectEncoding() {
-    return isPlain ? Encoding.PLAIN : Encoding.DELTA_BINARY_PACKED;
-  }
+  
 
   private Encoding encodeWithoutDictionary(int count, ByteSink sink) {
     if (isPlain) {
@@ -178,16 +187,21 @@ final class NumberEncoder implements ValueEncoder {
     } else {
       buffers.deltaEncoder.encodeValues(pending, count, is32Bits, sink);
     }
-    return getDirectEncoding();
+    return isPlain ? Encoding.PLAIN : Encoding.DELTA_BINARY_PACKED;
   }
 
   private void writePlainValues(long[] values, int count, ByteSink sink) {
-    for (int i = 0; i < count; i++) {
-      if (is32Bits) {
-        sink.writeInt((int) values[i]);
-      } else {
-        sink.writeLong(values[i]);
+    int byteCount = count * (is32Bits ? Integer.BYTES : Long.BYTES);
+    int start = sink.allocate(byteCount);
+    ByteBuffer output = ByteBuffer.wrap(sink.getBytes(), start, byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    if (is32Bits) {
+      int[] narrowValues = buffers.getInts(count);
+      for (int i = 0; i < count; i++) {
+        narrowValues[i] = (int) values[i];
       }
+      output.asIntBuffer().put(narrowValues, 0, count);
+    } else {
+      output.asLongBuffer().put(values, 0, count);
     }
   }
 
@@ -230,17 +244,42 @@ final class NumberEncoder implements ValueEncoder {
         encoding, new DoubleValue(min == 0 ? -0.0 : min), new DoubleValue(max + 0.0), nanCount);
   }
 
+  /**
+   * Removes those repeated pending values that cost less to find than to hash, and returns the new
+   * count. The sketches depend only on the set of values.
+   */
+  private int removeRepeats(int count, EncodedValues page) {
+    long[] values = pending;
+    int keptCount = 0;
+    if (page.min() instanceof LongValue(long min) && page.max() instanceof LongValue(long max) && Long.compareUnsigned(max - min, count / 2) < 0) {
+      int rangeSize = (int) (max - min) + 1;
+      int[] isPresent = buffers.getInts(rangeSize);
+      Arrays.fill(isPresent, 0, rangeSize, 0);
+      for (int i = 0; i < count; i++) {
+        isPresent[(int) (values[i] - min)] = 1;
+      }
+      for (int offset = 0; offset < rangeSize; offset++) {
+        values[keptCount] = min + offset;
+        keptCount += isPresent[offset];
+      }
+      return keptCount;
+    }
+    if (!hasRuns) {
+      return count;
+    }
+    long previous = ~values[0];
+    for (int i = 0; i < count; i++) {
+      long difference = values[i] ^ previous;
+      previous = values[i];
+      values[keptCount] = previous;
+      keptCount += (int) ((difference | -difference) >>> 63);
+    }
+    return keptCount;
+  }
+
   private void addHashes(long[] values, int count) {
     long[] hashes = buffers.getLongs(count);
-    if (is32Bits) {
-      for (int i = 0; i < count; i++) {
-        hashes[i] = XxHash64.hashInt((int) values[i]);
-      }
-    } else {
-      for (int i = 0; i < count; i++) {
-        hashes[i] = XxHash64.hashLong(values[i]);
-      }
-    }
+    XxHash64.hashNumbers(values, count, is32Bits, hashes);
     sketches.addHashes(hashes, count);
   }
 
