@@ -63,6 +63,9 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Memory limits of a statement](memory-limits.md)
 - [Stalled tasks](stalled-tasks.md)
 - [Workers that lack CPU](slow-workers.md)
+- [Splits that queries and workers share](shared-split-blocks.md)
+- [A timed simulation of the scheduler](timed-simulation.md)
+- [Replicas claim work](claims.md)
 - [Skewed joins](skewed-joins.md)
 
 ## Network, disks and caches

@@ -1,0 +1,40 @@
+# Replicas claim work
+
+## Problem
+
+A task's splits were fixed at layout, so a stage took as long as its slowest worker: 1.9 to 3.2 times the median on 200 machines, and 4.85 times with one worker five times slower in the [simulation](timed-simulation.md).
+The remedies set workers aside for minutes. That gave their whole share to one peer, which then had twice the rows.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Many small tasks per worker | Not built. Each has its own segment and partial aggregates, which multiplies the shuffle |
+| Batches with their own results, which the coordinator awards before a worker merges them | Designed, with messages, and dropped. Every operator chain would need a second merge step, and every batch a round trip |
+| **A task that grows by claims, and is fixed when it stops claiming** | Chosen. One worker still has one output. A rerun is an ordinary task with a fixed input, so every rule of retries holds unchanged |
+| Claims between a shard's two replicas | Not built. The coordinator must know each output's shards anyway, and its cost per claim is small |
+| **Repeat a late task whole, in pieces on its shards' other replicas** | Chosen in place of awards. The second replicas are spread over about 20 workers, so this takes a twentieth of the task's time, and 0.5% of a stage on 200 workers. It also applies to tasks that read a shuffle |
+| Let the first finished piece cancel the late task | Rejected. A piece with a hot key is as slow as the task, and would start again from nothing. All pieces must finish |
+
+A worker's speed in a stage is its granted rows over its elapsed time, or less if its next claim is overdue. Grants start at a twelfth of a share, at most double, and then shrink with the remaining work.
+A worker declines a shard that the other replica would finish sooner.
+
+`CpuSlowdown`, `StreamLoad` and `WorkerAvoidance` became one score without timers. It only keeps fixed tasks off the workers without which a stage ends sooner.
+
+## Results
+
+RESULTS
+
+## What went wrong
+
+- **The fault simulation found a wrong answer before the code was merged** (seed 1091 of 2,000). A consumer knows that a stage is complete when it has read as many tasks as it was told of, so a stage with unclaimed shards kept one task uncommitted.
+  But that task could be the rerun of an output that the consumer had already read. The consumer then finished without the unclaimed shards. The task must be one of which no consumer has a commit.
+- The first worker of a small stage took shards of workers that had not yet been offered any, so two of four workers ran the whole scan. The first round now grants only a worker's own shards.
+- With an eighth of the workers slow, some shards have two slow replicas. Letting a late worker run those first gained little: 1.50 to 1.44 times, together with smaller minimum grants.
+  A third worker could read them from a replica, but on these machines a transferred row costs 3.5 times a local one.
+
+## Not done
+
+- Stages that read a shuffle have fixed tasks. Each further grant would cost a request to every producer, and most such tasks read less than one request's worth from each.
+- Durable jobs have fixed tasks, because a new master adopts outputs by their index in the saved layout.
+- So `PendingTasks` and `TaskDivider` remain. `Hedging` remains until a late read of a segment goes to the other replica by itself.
