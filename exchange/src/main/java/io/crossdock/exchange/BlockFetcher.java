@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockFetcher {
   /** A page stays below half of G1's smallest region, so that it is not a humongous object. */
-  private static final int MAX_PAGE_BYTES = 448 * 1024;
+  static final int MAX_PAGE_BYTES = 448 * 1024;
 
   private static final int MIN_FIRST_PAGE_BYTES = 64 * 1024;
   private static final int MAX_SEGMENTS_PER_REQUEST = 256;

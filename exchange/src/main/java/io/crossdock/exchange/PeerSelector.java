@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class PeerSelector {
   private final Map<NodeAddress, Long> queuedBytes = new HashMap<>();
   private final Map<NodeAddress, Long> failedAtNanos = new HashMap<>();
   private List<NodeAddress> candidates = List.of();
+  private Set<NodeAddress> candidateSet = Set.of();
   private int rotation;
 
   PeerSelector(NodeAddress localAddress) {
@@ -36,6 +38,7 @@ final class PeerSelector {
    * Ranks {@code peers} by a hash of both addresses, so that each worker prefers different ones.
    */
   synchronized void setCandidates(Collection<NodeAddress> peers) {
+    candidateSet = Set.copyOf(peers);
     candidates =
         peers.stream()
             .sorted(
@@ -44,9 +47,13 @@ final class PeerSelector {
             .toList();
   }
 
+  synchronized boolean isCandidate(NodeAddress peer) {
+    return candidateSet.contains(peer);
+  }
+
   synchronized boolean isUsable(NodeAddress peer) {
     failedAtNanos.values().removeIf(nanos -> System.nanoTime() - nanos > FAILURE_BACKOFF.toNanos());
-    return candidates.contains(peer) && !failedAtNanos.containsKey(peer);
+    return isCandidate(peer) && !failedAtNanos.containsKey(peer);
   }
 
   /** Returns the peer for the next replica, one that has failed recently only if all have. */

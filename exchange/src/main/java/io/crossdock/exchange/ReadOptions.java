@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     all
  * @param lane the network priority of remote reads
  * @param route the relays to try before the holders, or null
+ * @param rangeHolders those that the segments' writers were given, or null
  */
 public record ReadOptions(
     int firstPartition,
@@ -24,7 +25,8 @@ public record ReadOptions(
     int prefetchBytes,
     int @Nullable [] blockNumbers,
     Lane lane,
-    @Nullable RelayRoute route) {
+    @Nullable RelayRoute route,
+    @Nullable RangeHolders rangeHolders) {
   public ReadOptions(
       int firstPartition,
       int endPartition,
@@ -40,6 +42,7 @@ public record ReadOptions(
         prefetchBytes,
         blockNumbers,
         Lanes.getLane(ioClass),
+        null,
         null);
   }
 
@@ -57,7 +60,13 @@ public record ReadOptions(
         prefetchBytes,
         blockNumbers,
         newLane,
-        route);
+        route,
+        rangeHolders);
+  }
+
+  public ReadOptions withRangeHolders(@Nullable RangeHolders holders) {
+    return new ReadOptions(
+        firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, blockNumbers, lane, route, holders);
   }
 
   /** Ignores a route that lacks some of the partitions. */
@@ -74,7 +83,8 @@ public record ReadOptions(
             prefetchBytes,
             blockNumbers,
             lane,
-            newRoute);
+            newRoute,
+            rangeHolders);
   }
 
   /** Reads all partitions of all segments in order. */

@@ -53,12 +53,13 @@ public final class SegmentClient {
   private final IoScheduler ioScheduler;
   private final BlockPage.@Nullable SegmentLookup localSegments;
   private final @Nullable SegmentRelay localRelay;
+  private final @Nullable RangeCopies localRanges;
   private final Set<NodeAddress> suspectedWorkers = new HashSet<>();
   private final Set<NodeAddress> unprobedWorkers = ConcurrentHashMap.newKeySet();
   private final Map<NodeAddress, Long> unavailableUntilNanos = new ConcurrentHashMap<>();
 
   public SegmentClient(Transport transport, BlobStore blobStore, IoScheduler ioScheduler) {
-    this(transport, blobStore, ioScheduler, null, null);
+    this(transport, blobStore, ioScheduler, null, null, null);
   }
 
   SegmentClient(
@@ -66,7 +67,9 @@ public final class SegmentClient {
       BlobStore blobStore,
       IoScheduler ioScheduler,
       BlockPage.@Nullable SegmentLookup localSegments,
-      @Nullable SegmentRelay localRelay) {
+      @Nullable SegmentRelay localRelay,
+      @Nullable RangeCopies localRanges) {
+    this.localRanges = localRanges;
     this.localRelay = localRelay;
     this.transport = transport;
     this.blobStore = blobStore;
@@ -93,13 +96,13 @@ public final class SegmentClient {
   private BlockFetcher createFetcher(SegmentFeed feed, ReadOptions options) {
     RelayRoute route = options.route();
     if (route == null) {
-      return new BlockFetcher(feed, this::listSources, options);
+      return new BlockFetcher(feed, segment -> listSources(segment, options), options);
     }
     Map<NodeAddress, RelaySource> relays = new HashMap<>();
     return new BlockFetcher(
         feed,
         segment -> {
-          List<BlockSource> sources = listSources(segment);
+          List<BlockSource> sources = listSources(segment, options);
           if (!sources.isEmpty()
               && sources.getFirst() instanceof RemoteSource(_, NodeAddress holder)
               && !isUnavailable(holder)) {
@@ -173,15 +176,19 @@ public final class SegmentClient {
   }
 
   /** Returns the sources of a segment, cheapest first. */
-  private List<BlockSource> listSources(SegmentRef segment) {
+  private List<BlockSource> listSources(SegmentRef segment, ReadOptions options) {
     byte[] inlineBytes = segment.inlineBytes();
     if (inlineBytes != null) {
       return List.of(new DirectSource(_ -> new SegmentContents.Inline(inlineBytes), ioScheduler));
     }
     List<BlockSource> sources = new ArrayList<>();
     for (NodeAddress holder : segment.holders()) {
-      BlockSource source = getSource(holder);
-      sources.add(source instanceof DirectSource ? 0 : sources.size(), source);
+      if (holder.equals(RangeHolders.ADDRESS)) {
+        addRangeSources(sources, segment, options);
+      } else {
+        BlockSource source = getSource(holder);
+        sources.add(source instanceof DirectSource ? 0 : sources.size(), source);
+      }
     }
     if (segment.blobLocation() != null) {
       // The blob store always has the segment, so a worker that may be frozen is not worth waiting
@@ -194,6 +201,37 @@ public final class SegmentClient {
       sources.add((request, _) -> BlockPage.readBlob(request, blob, ioScheduler));
     }
     return sources;
+  }
+
+  /**
+   * {@code sources} has the writer, unless that is lost or avoided. The range's first holder reads
+   * through its own copy, and starts that if the writer has not yet asked for it.
+   */
+  private void addRangeSources(List<BlockSource> sources, SegmentRef segment, ReadOptions options) {
+    RangeHolders.Range range =
+        options.rangeHolders() == null
+            ? null
+            : options.rangeHolders().findRange(options.firstPartition(), options.endPartition());
+    if (range == null) {
+      return;
+    }
+    NodeAddress localAddress = transport.getLocalAddress();
+    NodeAddress writer =
+        range.firstHolder().equals(localAddress)
+                && !sources.isEmpty()
+                && sources.getFirst() instanceof RemoteSource(_, NodeAddress address)
+            ? address
+            : null;
+    for (NodeAddress holder : range.listHolders()) {
+      if (!holder.equals(localAddress)) {
+        sources.add(new RangeSource(getSource(holder), range));
+      } else if (localRanges != null) {
+        BlockSource copy = localRanges.findSource(segment.id(), range, writer, options.ioClass());
+        if (copy != null) {
+          sources.addFirst(copy);
+        }
+      }
+    }
   }
 
   private record DirectSource(BlockPage.SegmentLookup lookup, IoScheduler ioScheduler)

@@ -24,7 +24,13 @@ sealed interface SegmentMessage {
       int @Nullable [] blockNumbers,
       int maxBytes,
       IoClass ioClass)
-      implements SegmentMessage {}
+      implements SegmentMessage {
+    /** {@code ids} replace the first segments, and the others are left out. */
+    ReadBlocks withSegments(List<SegmentId> ids) {
+      return new ReadBlocks(
+          ids, skipCounts, firstPartition, endPartition, blockNumbers, maxBytes, ioClass);
+    }
+  }
 
   /**
    * Like {@code read}, for segments that other workers hold.
@@ -51,6 +57,13 @@ sealed interface SegmentMessage {
    */
   record AppendReplica(
       SegmentId id, NodeAddress sender, long position, boolean isLast, IoClass ioClass)
+      implements SegmentMessage {}
+
+  /**
+   * Asks a holder of {@code range} to copy it from {@code writer}. Answered by {@link
+   * Acknowledgement} once the copy is on disk.
+   */
+  record CopyRange(SegmentId id, NodeAddress writer, RangeHolders.Range range, IoClass ioClass)
       implements SegmentMessage {}
 
   /** A piece is on the peer's disk, which took {@code writeNanos} for it. */

@@ -53,6 +53,11 @@ public record SegmentOptions(
         IoClass.CHECKPOINT, Replication.NONE, Duration.ZERO, Duration.ZERO, blobLocation, 0);
   }
 
+  /** The copy is read soon, so it stays in memory as long as the shuffle's own segments do. */
+  static SegmentOptions forRangeCopy(IoClass ioClass) {
+    return forShuffle(ioClass, Replication.NONE, 0);
+  }
+
   static SegmentOptions forReplica(IoClass ioClass) {
     return new SegmentOptions(ioClass, Replication.NONE, Duration.ZERO, Duration.ZERO, null, 0);
   }

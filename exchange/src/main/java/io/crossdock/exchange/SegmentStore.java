@@ -53,6 +53,7 @@ public final class SegmentStore implements AutoCloseable {
   private final SegmentReplicator replicator;
   private final SegmentClient client;
   private final SegmentRelay relay;
+  private final RangeCopies rangeCopies;
 
   /** By job id, then by name. Guarded by this. */
   private final Map<String, Map<String, StoredSegment>> segments = new HashMap<>();
@@ -91,7 +92,8 @@ public final class SegmentStore implements AutoCloseable {
                 (segment.isReplica() ? orphanListener : replicaListener)
                     .accept(segment.getId(), holder));
     relay = new SegmentRelay(holder -> getClient().getSource(holder), ioScheduler, memoryPool);
-    client = new SegmentClient(transport, blobStore, ioScheduler, this::getReadableSegment, relay);
+    rangeCopies = new RangeCopies(this, ioScheduler);
+    client = new SegmentClient(transport, blobStore, ioScheduler, this::getReadableSegment, relay, rangeCopies);
     timer.scheduleWithFixedDelay(relay::expireSlices, 500, 500, TimeUnit.MILLISECONDS);
     transport.registerHandler(SegmentMessage.class, this::handleMessage);
   }
@@ -175,7 +177,7 @@ public final class SegmentStore implements AutoCloseable {
       NodeAddress holder = segment.getReplicaHolder();
       if ((holder == null || !addresses.contains(holder)) && segment.getWrittenFuture().isDone()) {
         segment.setReplicaHolder(null);
-        replicator.replicate(segment);
+        replicateSegment(segment);
       }
     }
   }
@@ -193,10 +195,26 @@ public final class SegmentStore implements AutoCloseable {
       copies.add(
           segment
               .getWrittenFuture()
-              .thenCompose(_ -> replicator.replicate(segment))
+              .thenCompose(_ -> replicateSegment(segment))
               .exceptionally(_ -> null));
     }
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A segment gets a replica on one peer if a range of it has no holder that accepts a copy. */
+  private CompletableFuture<Void> replicateSegment(StoredSegment segment) {
+    RangeReplica ranges = segment.getRangeReplica();
+    if (ranges == null || segment.getReplicaHolder() != null) {
+      return replicator.replicate(segment);
+    }
+    return ranges
+        .copyMissingRanges()
+        .thenRun(() -> {
+          if (segment.isReadable() && ranges.tryMarkReported()) {
+            replicaListener.accept(segment.getId(), RangeHolders.ADDRESS);
+          }
+        })
+        .exceptionallyCompose(_ -> replicator.replicate(segment));
   }
 
   /** Ends the delay of {@link #replicateOrphans}, because this worker may have the last copy. */
@@ -237,9 +255,20 @@ public final class SegmentStore implements AutoCloseable {
         : BlockCompression.NONE;
   }
 
-  private synchronized StoredSegment addSegment(
+  private StoredSegment addSegment(
       SegmentId id, SegmentOptions options, @Nullable NodeAddress sender) {
-    StoredSegment segment = new StoredSegment(id, options, sender, resources);
+    return addSegment(new StoredSegment(id, options, options.ioClass(), sender, resources));
+  }
+
+  /** The copy has the I/O priority of its readers, but yields its space like any replica. */
+  StoredSegment addRangeCopy(SegmentId id, IoClass ioClass, NodeAddress writer) {
+    return addSegment(
+        new StoredSegment(
+            id, SegmentOptions.forRangeCopy(ioClass), IoClass.REPLICATION, writer, resources));
+  }
+
+  private synchronized StoredSegment addSegment(StoredSegment segment) {
+    SegmentId id = segment.getId();
     if (segments.computeIfAbsent(id.jobId(), _ -> new HashMap<>()).putIfAbsent(id.name(), segment)
         != null) {
       throw new IllegalStateException("segment %s already exists".formatted(id));
@@ -247,11 +276,11 @@ public final class SegmentStore implements AutoCloseable {
     return segment;
   }
 
-  private synchronized @Nullable StoredSegment findSegment(SegmentId id) {
+  synchronized @Nullable StoredSegment findSegment(SegmentId id) {
     return segments.getOrDefault(id.jobId(), Map.of()).get(id.name());
   }
 
-  private StoredSegment getReadableSegment(SegmentId id) throws IOException {
+  StoredSegment getReadableSegment(SegmentId id) throws IOException {
     StoredSegment segment = findSegment(id);
     if (segment == null || !segment.isReadable()) {
       throw new IOException(
@@ -262,9 +291,13 @@ public final class SegmentStore implements AutoCloseable {
 
   /** Arranges the copies that the policy of a newly sealed segment requires. */
   SealedSegment startCopies(
-      StoredSegment segment, long[] partitionBytes, long[] partitionRowCounts) {
+      StoredSegment segment, @Nullable RangeHolders rangeHolders, long[] partitionBytes, long[] partitionRowCounts) {
     SegmentOptions options = segment.getOptions();
-    if (options.replication() != Replication.NONE) {
+    if (rangeHolders != null
+        && options.replication() == Replication.BACKGROUND
+        && segment.getSizeBytes() / rangeHolders.workers().size() >= RangeHolders.MIN_RANGE_BYTES) {
+      segment.setRangeReplica(new RangeReplica(segment, rangeHolders, transport, peers));
+    } else if (options.replication() != Replication.NONE) {
       segment.setReplicaHolder(peers.selectPeer());
     }
     SegmentRef ref = createRef(segment);
@@ -293,7 +326,7 @@ public final class SegmentStore implements AutoCloseable {
           resources
               .timer()
               .schedule(
-                  () -> replicator.replicate(segment),
+                  () -> replicateSegment(segment),
                   options.replicationDelay().toMillis(),
                   TimeUnit.MILLISECONDS));
     }
@@ -301,7 +334,8 @@ public final class SegmentStore implements AutoCloseable {
   }
 
   private SegmentRef createRef(StoredSegment segment) {
-    NodeAddress peer = segment.getReplicaHolder();
+    NodeAddress peer =
+        segment.getRangeReplica() == null ? segment.getReplicaHolder() : RangeHolders.ADDRESS;
     List<NodeAddress> holders =
         peer == null
             ? List.of(transport.getLocalAddress())
@@ -420,7 +454,7 @@ public final class SegmentStore implements AutoCloseable {
         .filter(segment ->
             segment.isReplica()
                 && !segment.isSenderLost()
-                && segment.getOptions().ioClass() == IoClass.REPLICATION)
+                && segment.getSpaceClass() == IoClass.REPLICATION)
         .toList();
   }
 
@@ -429,7 +463,7 @@ public final class SegmentStore implements AutoCloseable {
     return segments.values().stream().flatMap(job -> job.values().stream());
   }
 
-  private void deleteLocalCopy(StoredSegment segment) {
+  void deleteLocalCopy(StoredSegment segment) {
     SegmentId id = segment.getId();
     synchronized (this) {
       segments.computeIfPresent(
@@ -446,6 +480,11 @@ public final class SegmentStore implements AutoCloseable {
       if (holder != null && segment.getWrittenFuture().state() == Future.State.SUCCESS) {
         replicasByPeer.computeIfAbsent(holder, _ -> new ArrayList<>()).add(segment.getId());
       }
+      RangeReplica ranges = segment.getRangeReplica();
+      if (ranges != null) {
+        ranges.forEachCopy((peer, copyId) ->
+            replicasByPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(copyId));
+      }
     }
     replicasByPeer.forEach(replicator::deleteReplicas);
   }
@@ -460,8 +499,20 @@ public final class SegmentStore implements AutoCloseable {
           appendReplica(append, context.getPayload())
               .thenAccept(context::reply)
               .exceptionally(failure -> replyFailure(context, failure));
+      case SegmentMessage.CopyRange request ->
+          copyRange(request)
+              .thenRun(() -> context.reply(new Acknowledgement(0)))
+              .exceptionally(failure -> replyFailure(context, failure));
       case DeleteReplicas(List<SegmentId> ids) -> ids.forEach(this::deleteReplica);
     }
+  }
+
+  private CompletableFuture<Void> copyRange(SegmentMessage.CopyRange request) {
+    StoredSegment copy =
+        rangeCopies.startCopy(request.id(), request.writer(), request.range(), request.ioClass());
+    return copy == null
+        ? CompletableFuture.failedFuture(new IOException("the copy has failed or was evicted"))
+        : copy.getWrittenFuture();
   }
 
   private static void replyPage(MessageContext context, CompletableFuture<BlockPage> reading) {

@@ -47,6 +47,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   private List<DataType> types;
   private BlockCompression compression;
   private BlockEncoder encoder;
+  private @Nullable RangeHolders rangeHolders;
   private boolean isSealed;
 
   SegmentWriter(
@@ -93,6 +94,11 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   public void setTypes(List<DataType> types) {
     this.types = types;
     encoder = new BlockEncoder(types, compression);
+  }
+
+  /** Makes the BACKGROUND replica of a large segment consist of copies on {@code holders}. */
+  public void setRangeHolders(@Nullable RangeHolders holders) {
+    rangeHolders = holders;
   }
 
   public long getPartitionBytes(int partition) {
@@ -214,7 +220,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
     if (segment.getOptions().ioClass() != IoClass.CHECKPOINT) {
       SEALED_BYTES.add(layout.sizeBytes);
     }
-    return store.startCopies(segment, partitionBytes, partitionRowCounts);
+    return store.startCopies(segment, rangeHolders, partitionBytes, partitionRowCounts);
   }
 
   /** Deletes the segment unless it was sealed. */

@@ -52,6 +52,9 @@ final class StoredSegment extends SegmentContents {
   /** The worker that sent this replica; null if this worker wrote the segment. */
   private final @Nullable NodeAddress sender;
 
+  /** The class whose share of the disk space this segment takes. */
+  private final IoClass spaceClass;
+
   private final Resources resources;
   private final SegmentDisk.SegmentFile file;
   private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
@@ -68,13 +71,17 @@ final class StoredSegment extends SegmentContents {
   /** The peer that has the replica or is receiving it. */
   private volatile @Nullable NodeAddress replicaHolder;
 
+  /** Replaces the replica on one peer. */
+  private volatile @Nullable RangeReplica rangeReplica;
+
   private volatile boolean isReplicaComplete;
   private volatile boolean isSenderLost;
   private volatile boolean isOrphaned;
   private volatile long lastWriteNanos;
 
   StoredSegment(
-      SegmentId id, SegmentOptions options, @Nullable NodeAddress sender, Resources resources) {
+      SegmentId id, SegmentOptions options, IoClass spaceClass, @Nullable NodeAddress sender, Resources resources) {
+    this.spaceClass = spaceClass;
     this.id = id;
     this.options = options;
     this.sender = sender;
@@ -88,6 +95,22 @@ final class StoredSegment extends SegmentContents {
 
   SegmentOptions getOptions() {
     return options;
+  }
+
+  IoClass getSpaceClass() {
+    return spaceClass;
+  }
+
+  @Nullable NodeAddress getSender() {
+    return sender;
+  }
+
+  @Nullable RangeReplica getRangeReplica() {
+    return rangeReplica;
+  }
+
+  void setRangeReplica(RangeReplica replica) {
+    rangeReplica = replica;
   }
 
   boolean isReplica() {
@@ -162,13 +185,13 @@ final class StoredSegment extends SegmentContents {
   /** Takes ownership of {@code bytes}, whose length is aligned for direct I/O. */
   void appendChunk(byte[] bytes) {
     long evictionBytes =
-        resources.disk().getEvictionBytes(id.jobId(), bytes.length, options.ioClass());
+        resources.disk().getEvictionBytes(id.jobId(), bytes.length, spaceClass);
     if (evictionBytes > 0) {
       resources.replicaEvictor().accept(evictionBytes);
     }
     synchronized (this) {
       throwIfDiscarded();
-      resources.disk().reserveSpace(id.jobId(), bytes.length, options.ioClass());
+      resources.disk().reserveSpace(id.jobId(), bytes.length, spaceClass);
       Chunk chunk = new Chunk(sizeBytes, bytes);
       chunks.put(chunk.position, chunk);
       sizeBytes += bytes.length;
@@ -346,7 +369,7 @@ final class StoredSegment extends SegmentContents {
       }
       failure = cause;
       pendingWrite = nextWrite;
-      resources.disk().releaseSpace(id.jobId(), sizeBytes, options.ioClass());
+      resources.disk().releaseSpace(id.jobId(), sizeBytes, spaceClass);
       cancelWriteTimer();
       chunks.values().forEach(chunk -> resources.memory().release(chunk, options.ioClass()));
       chunks.clear();
