@@ -46,7 +46,7 @@ final class SharedTaskState implements AutoCloseable {
     message = commits.getDeployment();
     this.assignment = assignment;
     this.context = context;
-    morsels = new TaskMorsels(stage.root, message, assignment, maxDriverCount);
+    morsels = new TaskMorsels(worker.connectors(), stage.root, message, assignment, maxDriverCount);
     inputs =
         new ShuffleInputs(worker.segmentStore().getClient(), commits, assignment, morsels, context);
     drivers = morsels.createDriverGroup();
@@ -69,6 +69,7 @@ final class SharedTaskState implements AutoCloseable {
                   stage.root.getOutputTypes(),
                   message.stage().partitionCount(),
                   options);
+      writer.setRangeHolders(message.rangeHolders().get(message.stage().id()));
       output = new SharedSegment(writer, drivers);
     }
     return output;

@@ -7,6 +7,7 @@ import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
@@ -128,7 +129,9 @@ final class JobCoordinator {
     hasCheapEvents =
         spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS
             && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
-            && spec.plan().splitsByScanId().values().stream().mapToLong(List::size).sum()
+            && spec.plan().inputsByScanId().values().stream()
+                    .mapToLong(ScanInput::countSplits)
+                    .sum()
                 <= MAX_SPLITS_FOR_CHEAP_EVENTS;
     if (spec.durability() != null) {
       adoptEarlierEpochs(spec.durability());
@@ -410,7 +413,7 @@ final class JobCoordinator {
     if (task != null
         && task.committed != null
         && task.committed.attempt().equals(report.attempt())
-        && workers.findWorker(report.holder()) != null) {
+        && workers.isLiveHolder(report.holder())) {
       stages.get(report.attempt().stageId()).addHolder(task, report.holder());
     }
   }

@@ -202,7 +202,8 @@ final class StageDeployment {
         hasSmallInputs(),
         chooseReplication(),
         getInlineLimitBytes(),
-        describeCopyExchanges());
+        describeCopyExchanges(),
+        run.rangePlacement.describeHolders());
   }
 
   private boolean hasSmallInputs() {

@@ -126,6 +126,7 @@ public final class TextFilePlanner {
           source.columns().stream()
               .allMatch(column ->
                   directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
+      int partIndex = 0;
       for (FilePart part :
           isDivisible
               ? FilePart.divideFile(file, source.format(), partBytes)
@@ -133,14 +134,15 @@ public final class TextFilePlanner {
         long byteCount = part.endOffset() - part.startOffset();
         splits.add(
             new FileSplit(
-                file.location(),
-                file.sizeBytes(),
-                file.contentVersion(),
-                part.startOffset(),
-                part.endOffset(),
-                1 + byteCount / ASSUMED_FIELD_BYTES / source.columns().size(),
-                null,
-                FileProjection.of(directoryValues, List.of())));
+                    file.location(),
+                    file.sizeBytes(),
+                    file.contentVersion(),
+                    part.startOffset(),
+                    part.endOffset(),
+                    1 + byteCount / ASSUMED_FIELD_BYTES / source.columns().size(),
+                    null,
+                    FileProjection.of(directoryValues, List.of()))
+                .withRowGroupIndex(partIndex++));
       }
     }
     return splits;
