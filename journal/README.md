@@ -28,6 +28,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [What the fixes after `5caccb41` cost](cost-of-fixes-after-5caccb41.md)
 - [Where the main job's time goes](time-breakdown.md)
 - [The trial on 8 separate workers](trial-runs.md)
+- [Measuring from inside the cluster](measuring-from-inside.md)
 
 ## Masters and transactions
 
@@ -70,6 +71,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The exchange store](exchange-store.md)
 - [Shuffle encoding and partitioning](shuffle-encoding.md)
 - [Pushed against pulled shuffle](pushed-shuffle.md)
+- [Copying a shuffle by range](range-copies.md)
 - [Relays for small shuffles](shuffle-relays.md)
 - [Priorities on the network between workers](network-priorities.md)
 - [Sharing the blob store](store-congestion.md)
