@@ -39,6 +39,7 @@ final class LayoutChooser {
     sizer =
         new TaskSizer(
             removeSuspects(layoutWorkers).stream().map(WorkerSlots::getWorker).toList(),
+            workers.getPlacementMap(),
             job.plan().sizeFactor());
     dividedInputs =
         run.reads.stream()

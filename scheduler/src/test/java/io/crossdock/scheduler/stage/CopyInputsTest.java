@@ -31,6 +31,7 @@ import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
@@ -234,6 +235,8 @@ final class CopyInputsTest {
     reportPartitions(workers.get(1), 0);
     addWorker(3);
     addWorker(5);
+    // The worker of the scan gets no further task of a lost bucket.
+    scheduler.setPlacementMap(Placements.createMap(List.of(workers.get(1).identity)));
     submitJob(BASE_FILE);
     finishTask(takeTasks(1).getFirst());
     scheduler.onWorkerLost(workers.get(4).identity);

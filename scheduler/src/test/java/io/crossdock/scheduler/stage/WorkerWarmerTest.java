@@ -8,12 +8,14 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.MasterMessage.StartTasks;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
+import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
@@ -39,11 +41,13 @@ class WorkerWarmerTest {
   @Test
   void newWorkerReplaysItsOwnSplitsBeforeItGetsTasks() throws InterruptedException {
     joinBusyCluster();
+    PlacementMap map = Placements.createMap(List.of(oldWorker.identity, newWorker.identity));
+    scheduler.setPlacementMap(map);
     TaskAssignment replayed = waitForTask(newWorker, REPLAY_ID);
-    TaskSizer placement = new TaskSizer(List.of(oldWorker.identity, newWorker.identity), 1);
     assertThat(replayed.splits().get(0))
         .isNotEmpty()
-        .allMatch(split -> placement.isPreferred(split, newWorker.identity.name()));
+        .allMatch(split ->
+            newWorker.identity.name().equals(map.findReplica(split.getPlacementHash(), _ -> true)));
     assertThat(listTasks(oldWorker, REPLAY_ID)).isEmpty();
 
     submitQuery();
