@@ -19,7 +19,7 @@ The history is 1.36 billion events in 37 GB. The load starts under a minute afte
 
 ## Before: `75268793` with the counters (`f447863e`)
 
-**The trial collapses, and worse than the run on 40 workers,** which had been given 11 minutes to build its copies. 161 of 312 queries had finished at the end, and all 40 connections were taken from about 330 s on.
+**The trial collapses, and worse than the run on 40 workers,** which had been given 11 minutes to build its copies. 161 of 312 queries had finished at the end, and all 40 connections were taken before the warm-up ended.
 All 175 answers, both batch outputs and all views were right. Loading took 588 s. The run took 22.5 core-hours.
 
 | | First 300 s | Measured 300 s | Idle cluster afterwards |
