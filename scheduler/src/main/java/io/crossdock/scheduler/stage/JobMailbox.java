@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ final class JobMailbox implements RunningJob {
 
   private final JobCoordinator job;
   private final Executor executor;
+  private final LongSupplier nanoClock;
   private final BiConsumer<JobMailbox, JobCoordinator> endListener;
   private final Queue<Consumer<JobCoordinator>> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
@@ -47,8 +49,10 @@ final class JobMailbox implements RunningJob {
       CopyInventory copyInventory,
       Supplier<PlacementMap> placement,
       Executor executor,
+      LongSupplier nanoClock,
       BiConsumer<JobMailbox, JobCoordinator> endListener) {
     this.executor = executor;
+    this.nanoClock = nanoClock;
     this.endListener = endListener;
     job =
         new JobCoordinator(
@@ -114,7 +118,7 @@ final class JobMailbox implements RunningJob {
 
   private void applyEvents() {
     while (!events.isEmpty() && !job.isEnded()) {
-      job.getStatistics().recordElapsedTime(System.nanoTime());
+      job.advanceTime(nanoClock.getAsLong());
       try {
         for (int i = 0; i < MAX_EVENTS_PER_UPDATE && !events.isEmpty() && !job.isEnded(); i++) {
           events.remove().accept(job);

@@ -20,6 +20,7 @@ final class JobWorkers {
   private final Set<WorkerSlots> freedWorkers = new LinkedHashSet<>();
   private Map<NodeAddress, WorkerSlots> liveWorkers = Map.of();
   private int rerunDriverCount;
+  private long nowNanos;
 
   JobWorkers(JobSpec job, RetryBudgets budgets, Supplier<PlacementMap> placement) {
     this.job = job;
@@ -30,6 +31,15 @@ final class JobWorkers {
   /** Returns the latest version, which can name workers that are not live. */
   PlacementMap getPlacementMap() {
     return placement.get();
+  }
+
+  /** Returns the time of the current event. */
+  long getNanos() {
+    return nowNanos;
+  }
+
+  void setNanos(long nanos) {
+    nowNanos = nanos;
   }
 
   void setLiveWorkers(Map<NodeAddress, WorkerSlots> workers) {
@@ -101,7 +111,7 @@ final class JobWorkers {
   /** At least half of the workers stay available, in case the stalls have another cause. */
   void excludeWorker(WorkerSlots worker) {
     long availableCount = getLiveWorkers().stream().filter(WorkerSlots::isAvailable).count();
-    if (worker.isAvailableForBucketTasks() && 2 * (availableCount - 1) >= liveWorkers.size()) {
+    if (worker.isAvailable() && 2 * (availableCount - 1) >= liveWorkers.size()) {
       worker.startExclusion();
     }
   }

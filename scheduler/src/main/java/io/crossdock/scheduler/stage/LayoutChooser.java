@@ -6,7 +6,6 @@ import com.google.common.math.IntMath;
 import io.crossdock.exchange.RangeHolders;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.RangePartitioning;
-import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -58,8 +57,7 @@ final class LayoutChooser {
     }
     long rowCount =
         run.dividedScanIds.stream()
-            .flatMap(scanId -> job.plan().getSplits(scanId).stream())
-            .mapToLong(Split::estimateRowCount)
+            .mapToLong(scanId -> job.plan().getInput(scanId).estimateRowCount())
             .sum();
     long coreCount = answering.stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
     return rowCount <= Hedging.MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount ? answering : candidates;
@@ -93,7 +91,21 @@ final class LayoutChooser {
             >= sizer.getCoreCount();
   }
 
+  /** Returns the fixed tasks. It also gives the stage its claims, if it should have them. */
   StageLayout chooseLayout() {
+    if (StageClaims.isClaimedScan(job, run, workerCount)) {
+      List<StageLayout.TaskInput> samples =
+          run.rowLimit != null && run.rowLimit.startsInWaves()
+              ? sizer.createSampleTasks(job.plan(), run.dividedScanIds.getFirst(), run.rowLimit)
+              : List.of();
+      run.claims =
+          StageClaims.ofScan(
+              job,
+              run,
+              workers,
+              samples.stream().map(task -> task.splits().getFirst().splitIndex()).toList());
+      return new StageLayout(samples);
+    }
     RangePartitioning ranges = run.stage.ranges();
     if (ranges != null) {
       return sizer.divideRanges(job.plan(), ranges, run.dividedScanIds);
