@@ -87,8 +87,7 @@ final class RangeCopies {
   }
 
   private ClassQueue getQueue(RangeDownload download) {
-    return requireNonNull(
-        queuesByClass.get(download.getCopy().getOptions().ioClass()));
+    return requireNonNull(queuesByClass.get(download.getCopy().getOptions().ioClass()));
   }
 
   private void enqueueDownload(RangeDownload download, NodeAddress writer) {
@@ -221,7 +220,10 @@ final class RangeCopies {
               return download == null || download.hasPartitions(request.endPartition());
             })
             .toList();
-    return BlockPage.read(request.withSegments(availableIds), id -> getContents(id, request.endPartition()), ioScheduler)
+    return BlockPage.read(
+            request.withSegments(availableIds),
+            id -> getContents(id, request.endPartition()),
+            ioScheduler)
         .thenApply(page ->
             new BlockPage(
                 new PageHeader(

@@ -66,7 +66,15 @@ public record ReadOptions(
 
   public ReadOptions withRangeHolders(@Nullable RangeHolders holders) {
     return new ReadOptions(
-        firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, blockNumbers, lane, route, holders);
+        firstPartition,
+        endPartition,
+        ioClass,
+        isOrdered,
+        prefetchBytes,
+        blockNumbers,
+        lane,
+        route,
+        holders);
   }
 
   /** Ignores a route that lacks some of the partitions. */

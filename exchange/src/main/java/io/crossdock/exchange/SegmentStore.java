@@ -93,7 +93,9 @@ public final class SegmentStore implements AutoCloseable {
                     .accept(segment.getId(), holder));
     relay = new SegmentRelay(holder -> getClient().getSource(holder), ioScheduler, memoryPool);
     rangeCopies = new RangeCopies(this, ioScheduler);
-    client = new SegmentClient(transport, blobStore, ioScheduler, this::getReadableSegment, relay, rangeCopies);
+    client =
+        new SegmentClient(
+            transport, blobStore, ioScheduler, this::getReadableSegment, relay, rangeCopies);
     timer.scheduleWithFixedDelay(relay::expireSlices, 500, 500, TimeUnit.MILLISECONDS);
     transport.registerHandler(SegmentMessage.class, this::handleMessage);
   }
@@ -291,7 +293,10 @@ public final class SegmentStore implements AutoCloseable {
 
   /** Arranges the copies that the policy of a newly sealed segment requires. */
   SealedSegment startCopies(
-      StoredSegment segment, @Nullable RangeHolders rangeHolders, long[] partitionBytes, long[] partitionRowCounts) {
+      StoredSegment segment,
+      @Nullable RangeHolders rangeHolders,
+      long[] partitionBytes,
+      long[] partitionRowCounts) {
     SegmentOptions options = segment.getOptions();
     if (rangeHolders != null
         && options.replication() == Replication.BACKGROUND

@@ -80,7 +80,11 @@ final class StoredSegment extends SegmentContents {
   private volatile long lastWriteNanos;
 
   StoredSegment(
-      SegmentId id, SegmentOptions options, IoClass spaceClass, @Nullable NodeAddress sender, Resources resources) {
+      SegmentId id,
+      SegmentOptions options,
+      IoClass spaceClass,
+      @Nullable NodeAddress sender,
+      Resources resources) {
     this.spaceClass = spaceClass;
     this.id = id;
     this.options = options;
@@ -184,8 +188,7 @@ final class StoredSegment extends SegmentContents {
 
   /** Takes ownership of {@code bytes}, whose length is aligned for direct I/O. */
   void appendChunk(byte[] bytes) {
-    long evictionBytes =
-        resources.disk().getEvictionBytes(id.jobId(), bytes.length, spaceClass);
+    long evictionBytes = resources.disk().getEvictionBytes(id.jobId(), bytes.length, spaceClass);
     if (evictionBytes > 0) {
       resources.replicaEvictor().accept(evictionBytes);
     }

@@ -267,7 +267,8 @@ final class RangeCopiesTest {
   void smallSegmentHasOneWholeReplica() throws Exception {
     SegmentRef segment = writeSegment(0, "a", startNodes(), 10, Duration.ZERO);
 
-    assertThat(segment.holders()).containsExactly(nodes.getFirst().getAddress(), reportedHolders.take());
+    assertThat(segment.holders())
+        .containsExactly(nodes.getFirst().getAddress(), reportedHolders.take());
     assertThat(segment.holders()).doesNotContain(RangeHolders.ADDRESS);
   }
 }

@@ -140,7 +140,8 @@ final class WarmUp {
             false,
             Replication.NONE,
             16 * 1024,
-            Map.of(), Map.of());
+            Map.of(),
+            Map.of());
     Map<Integer, List<Split>> scanSplits =
         Map.of(
             WarmUpPlans.SCAN_ID,

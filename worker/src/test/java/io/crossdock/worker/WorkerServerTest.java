@@ -171,7 +171,8 @@ class WorkerServerTest {
             false,
             replication,
             0,
-            Map.of(), Map.of()));
+            Map.of(),
+            Map.of()));
   }
 
   private TaskFinished runProducer(TestWorker worker, long epoch, Replication replication)

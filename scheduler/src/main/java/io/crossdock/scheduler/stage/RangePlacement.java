@@ -62,7 +62,8 @@ final class RangePlacement {
                 consumer.dividedScanIds.isEmpty()
                     && consumer.inputs.stream().allMatch(input -> input.copyOutput == null)
                     && consumer.reads.stream()
-                        .noneMatch(read -> read.isReplicated() && read.stageId() == run.stage.id()));
+                        .noneMatch(
+                            read -> read.isReplicated() && read.stageId() == run.stage.id()));
   }
 
   /** The inputs of a join need the same holders. */
@@ -92,7 +93,9 @@ final class RangePlacement {
             run.stage.partitionCount());
   }
 
-  /** Returns the holders that have most of the bytes which {@code inputs} have committed, or null. */
+  /**
+   * Returns the holders that have most of the bytes which {@code inputs} have committed, or null.
+   */
   static @Nullable RangeHolders findUsedHolders(List<StageRun> inputs) {
     long totalBytes = 0;
     Map<RangeHolders, Long> copiedBytes = new HashMap<>();
@@ -126,9 +129,12 @@ final class RangePlacement {
     List<TaskInput> tasks = new ArrayList<>();
     for (int index = 0; index < ranges.workers().size(); index++) {
       RangeHolders.Range range = ranges.getRange(index);
-      long[] bytes = Arrays.copyOfRange(partitionBytes, range.firstPartition(), range.endPartition());
+      long[] bytes =
+          Arrays.copyOfRange(partitionBytes, range.firstPartition(), range.endPartition());
       long rangeDriverCount =
-          Math.max(1, Math.round((double) driverCount * (double) Arrays.stream(bytes).sum() / totalBytes));
+          Math.max(
+              1,
+              Math.round((double) driverCount * (double) Arrays.stream(bytes).sum() / totalBytes));
       WorkerSlots holder = workers.findWorker(range.firstHolder());
       holder = holder == null ? workers.findWorker(range.secondHolder()) : holder;
       for (TaskInput task :
