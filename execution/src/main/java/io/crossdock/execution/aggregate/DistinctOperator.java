@@ -14,6 +14,7 @@ import io.crossdock.vector.RowSelector;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * one word in {@link DistinctCodes}. The other keys go to the general operator of the node. So do
  * all keys of a final step that exceeds its memory, because only that operator can spill.
  */
-public final class DistinctOperator implements Operator {
+public final class DistinctOperator implements Operator, DeferredRows.Producer {
   /** A smaller input goes to the general operator. */
   private static final int MIN_SAMPLE_ROW_COUNT = 512;
 
@@ -80,6 +81,13 @@ public final class DistinctOperator implements Operator {
         && !node.groupKeys().isEmpty()
         && Set.copyOf(node.groupKeys()).containsAll(node.input().getOutputColumns())
         && node.input().getOutputTypes().stream().allMatch(KeyCodec::isSupported);
+  }
+
+  @Override
+  public void setDeferredRowsConsumer(Consumer<DeferredRows> consumer) {
+    if (general instanceof DeferredRows.Producer producer) {
+      producer.setDeferredRowsConsumer(consumer);
+    }
   }
 
   @Override
