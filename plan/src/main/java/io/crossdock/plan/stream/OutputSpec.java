@@ -4,6 +4,7 @@ import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,6 +175,19 @@ public record OutputSpec(
    */
   public String getKeyedDirectory(String parent, long checkpointId) {
     return getSourceDirectory(parent, checkpointId) + KEYED_DIRECTORY_SUFFIX;
+  }
+
+  /** Returns all directories that can have files of one checkpoint. */
+  public List<String> listCheckpointDirectories(long checkpointId) {
+    return listParentDirectories().stream()
+        .flatMap(parent ->
+            Stream.of(
+                getSourceDirectory(parent, checkpointId), getKeyedDirectory(parent, checkpointId)))
+        .toList();
+  }
+
+  public List<String> listParentDirectories() {
+    return List.of(table.directory(), errorTable.directory(), stateDirectory);
   }
 
   /** Returns the directory below {@code parent} for the files of one compaction. */

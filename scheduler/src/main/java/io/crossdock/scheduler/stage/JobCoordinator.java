@@ -440,7 +440,7 @@ final class JobCoordinator {
 
   void handleSegmentReplicated(SegmentReplicated report) {
     Task task = findTask(report.attempt());
-    if (task == null || workers.findWorker(report.holder()) == null) {
+    if (task == null || !workers.isLiveHolder(report.holder())) {
       return;
     }
     StageRun stage = stages.get(report.attempt().stageId());

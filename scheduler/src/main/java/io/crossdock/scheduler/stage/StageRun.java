@@ -48,6 +48,7 @@ final class StageRun {
   final boolean needsCacheAffinity;
 
   final StageDeployment deployment;
+  final RangePlacement rangePlacement;
   final List<StageRun> inputs = new ArrayList<>();
   final List<StageRun> consumers = new ArrayList<>();
   final List<Task> tasks = new ArrayList<>();
@@ -126,6 +127,7 @@ final class StageRun {
             .filter(scan -> !scan.isReplicated())
             .map(PlanNode.TableScan::scanId)
             .toList();
+    rangePlacement = new RangePlacement(this, workers);
     outputSizes = new OutputSizes(stage.partitionCount());
     deployment = new StageDeployment(job, this, workers);
     lateTasks = new LateTasks(job, this);

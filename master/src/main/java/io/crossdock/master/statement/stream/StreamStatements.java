@@ -19,6 +19,7 @@ import io.crossdock.metastore.stream.DroppedSinkColumns;
 import io.crossdock.metastore.stream.ErasureRequest;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
+import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -50,9 +51,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Stages one statement about a source, materialized view or sink. A statement that changes what a
- * job runs also advances the job's epoch, which aborts the checkpoint in progress and starts a new
- * coordinator.
+ * Stages one statement about a source, materialized view or sink. The coordinator restarts each
+ * output whose entry it writes. A change of a source, and a merge or split of jobs, restart the
+ * job.
  */
 final class StreamStatements {
 
@@ -271,6 +272,7 @@ final class StreamStatements {
   }
 
   private void removeJob(String jobId) {
+    StreamCatalog.discardUncommittedPacks(transaction, jobId);
     transaction.remove(StreamCatalog.PROGRESS, jobId);
     transaction.remove(JobLease.KEYSPACE, jobId);
   }
@@ -352,7 +354,7 @@ final class StreamStatements {
       transaction.remove(DroppedSinkColumns.KEYSPACE, output.getId());
     }
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
-    StreamJobs.advanceEpoch(transaction, output.spec().jobId());
+    transaction.remove(OutputCounters.KEYSPACE, output.getId());
     StreamJobs.regroupOutputs(transaction);
     if (output.spec().plan().readsOnlyTables()) {
       removeJob(output.getId());
@@ -535,7 +537,6 @@ final class StreamStatements {
     FailedJoins.cancelResume(transaction, output.tableId());
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
     transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
-    StreamJobs.advanceEpoch(transaction, output.spec().jobId());
   }
 
   /**
