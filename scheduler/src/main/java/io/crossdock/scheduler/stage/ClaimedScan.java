@@ -146,7 +146,11 @@ final class ClaimedScan {
         : workerIndexes.get().getOrDefault(worker.getWorker().name(), PlacementMap.NONE);
   }
 
-  ShardGrant createGrant(int[] shards, WorkerSlots worker, boolean isLast) {
+  /** {@code isReplica} is true if {@code worker} is known to hold all {@code shards}. */
+  ShardGrant createGrant(int[] shards, WorkerSlots worker, boolean isReplica, boolean isLast) {
+    if (isReplica && attachment != null) {
+      return new ShardGrant(map.getShardCount(), shards, List.of(), isLast);
+    }
     int workerIndex = findCachingIndex(worker);
     IntPredicate isCached =
         shard ->

@@ -36,6 +36,9 @@ final class ShardPool {
   /** A second replica has colder caches, so it tolerates this ratio between the two backlogs. */
   private static final double MAX_BACKLOG_RATIO = 1.3;
 
+  /** The times of all backlogs are computed again when this part of the workers has claimed. */
+  private static final int WORKERS_PER_RANGE_UPDATE = 8;
+
   /** One worker's part in the stage. */
   private static final class Claimant {
     final int[] firstShards;
@@ -90,6 +93,15 @@ final class ShardPool {
 
   private long ratedCoreCount;
   private long nowNanos;
+
+  /** The recent range of the replicas' backlog times. It spares most claims a test per shard. */
+  private double minBacklogNanos;
+
+  private double maxBacklogNanos;
+  private int claimsUntilRangeUpdate;
+
+  /** Whether a shard has had no owner, so that a worker may have claimed one that it lacks. */
+  private boolean hasHadUnownedShards;
 
   /**
    * Call {@link #updateWorkers} before the first claim.
@@ -155,6 +167,7 @@ final class ShardPool {
 
   private void assignOwners() {
     unownedShards.clear();
+    claimsUntilRangeUpdate = 0;
     for (Claimant claimant : replicas) {
       claimant.backlog = 0;
       claimant.cursor = 0;
@@ -164,6 +177,7 @@ final class ShardPool {
       Claimant owner = findOwner(shard);
       if (owner == null) {
         unownedShards.add(shard);
+        hasHadUnownedShards = true;
       } else {
         owner.backlog += weights[shard];
       }
@@ -215,6 +229,15 @@ final class ShardPool {
       sum += weights[shard];
     }
     return sum;
+  }
+
+  boolean hasGrantedOnlyToReplicas() {
+    return !hasHadUnownedShards;
+  }
+
+  /** Returns the weight of all grants to the claiming attempt on {@code worker}. */
+  long getAttemptWeight(WorkerSlots worker) {
+    return getClaimant(worker).attemptWeight;
   }
 
   long getTotalWeight() {
@@ -325,20 +348,36 @@ final class ShardPool {
     return Math.min(maxGrantWeight, (long) Math.max(weight, minWeight));
   }
 
+  /** An unavailable replica counts as infinitely late. */
+  private void updateBacklogRange() {
+    minBacklogNanos = Double.POSITIVE_INFINITY;
+    maxBacklogNanos = 0;
+    for (Claimant replica : replicas) {
+      double nanos = replica.worker == null ? Double.POSITIVE_INFINITY : ratedCoreCount == 0 ? 0 : estimateNanos(replica, 0);
+      minBacklogNanos = Math.min(minBacklogNanos, nanos);
+      maxBacklogNanos = replica.worker != null && replica.backlog == 0 ? maxBacklogNanos : Math.max(maxBacklogNanos, nanos);
+    }
+    claimsUntilRangeUpdate = replicas.length / WORKERS_PER_RANGE_UPDATE;
+  }
+
   private int[] takeShards(Claimant claimant, boolean isOwnerOnly) {
     claimant.isRetired = false;
+    if (claimsUntilRangeUpdate-- <= 0) {
+      updateBacklogRange();
+    }
     Grant grant = new Grant(claimant, chooseGrantWeight(claimant));
     grant.addUrgentShards();
     if (isLate(claimant)) {
       // Its other shards will be taken by their second replicas.
-      grant.addFirstShards(second -> second == null || isLate(second));
+      grant.addFirstShards(true);
     }
-    grant.addFirstShards(_ -> true);
+    grant.addFirstShards(false);
     if (!isOwnerOnly) {
       grant.addRemainingShards();
     }
     if (grant.weight == 0) {
       claimant.isRetired = true;
+      maxBacklogNanos = claimant.backlog > 0 ? Double.POSITIVE_INFINITY : maxBacklogNanos;
     } else {
       claimant.lastGrantWeight = grant.weight;
       claimant.attemptWeight += grant.weight;
@@ -364,8 +403,7 @@ final class ShardPool {
       return weight > 0 && weight + weights[nextShard] / 2 > targetWeight;
     }
 
-    private void addShard(int shard) {
-      Claimant owner = findOwner(shard);
+    private void addShard(int shard, @Nullable Claimant owner) {
       if (owner != null) {
         owner.backlog -= weights[shard];
       }
@@ -378,50 +416,59 @@ final class ShardPool {
     /** Adds the shards that no other worker will take in time. */
     void addUrgentShards() {
       double toleratedNanos = MAX_BACKLOG_RATIO * (double) (claimant.backlog + targetWeight) / rate;
-      for (int shard : claimant.secondShards) {
+      for (int index = 0; maxBacklogNanos > toleratedNanos && index < claimant.secondShards.length; index++) {
+        int shard = claimant.secondShards[index];
         if (unclaimed.get(shard)) {
           Claimant owner = requireNonNull(findOwner(shard));
           if (isFull(shard)) {
             return;
           } else if (owner == claimant
-              || (ratedCoreCount > 0
-                  && estimateNanos(owner, 0) > toleratedNanos + (double) weights[shard] / rate)) {
-            addShard(shard);
+              || (ratedCoreCount > 0 && estimateNanos(owner, 0) > toleratedNanos + (double) weights[shard] / rate)) {
+            addShard(shard, owner);
           }
         }
       }
       long share = Math.ceilDiv(totalWeight * claimant.coreCount, coreCount);
       while (!unownedShards.isEmpty() && weight < share && !isFull(unownedShards.element())) {
-        addShard(unownedShards.remove());
+        addShard(unownedShards.remove(), null);
       }
     }
 
     /**
      * Leaves a shard to its second replica if that would finish it sooner, after its own backlog.
      */
-    void addFirstShards(Predicate<@Nullable Claimant> acceptsSecond) {
+    void addFirstShards(boolean requiresLateSecond) {
       for (int index = claimant.cursor; index < claimant.firstShards.length; index++) {
         int shard = claimant.firstShards[index];
         if (unclaimed.get(shard)) {
           if (isFull(shard)) {
             return;
           }
-          Claimant second = findAvailable(map.secondReplicas()[shard]);
-          if (acceptsSecond.test(second)
-              && (second == null
-                  || claimant.rate == 0
-                  || (double) (weight + weights[shard]) / rate
-                      <= MAX_BACKLOG_RATIO * estimateNanos(second, weight + 2 * weights[shard]))) {
-            addShard(shard);
+          if ((!requiresLateSecond || hasLateSecond(shard)) && finishesBeforeSecond(shard)) {
+            addShard(shard, claimant);
           }
         }
         claimant.cursor += index == claimant.cursor && !unclaimed.get(shard) ? 1 : 0;
       }
     }
 
+    private boolean hasLateSecond(int shard) {
+      Claimant second = findAvailable(map.secondReplicas()[shard]);
+      return second == null || isLate(second);
+    }
+
+    private boolean finishesBeforeSecond(int shard) {
+      double nanos = (double) (weight + weights[shard]) / rate;
+      if (claimant.rate == 0 || nanos <= minBacklogNanos) {
+        return true;
+      }
+      Claimant second = findAvailable(map.secondReplicas()[shard]);
+      return second == null || nanos <= MAX_BACKLOG_RATIO * estimateNanos(second, weight + 2 * weights[shard]);
+    }
+
     /** Takes from the owners that would finish last, once the claimant has no backlog. */
     void addRemainingShards() {
-      if (claimant.backlog > 0) {
+      if (claimant.backlog > 0 || weight >= targetWeight) {
         return;
       }
       record Candidate(int shard, Claimant owner, double nanos) {}
@@ -440,7 +487,7 @@ final class ShardPool {
         // On average, the owner has half of its last grant still to do.
         if ((double) (weight + weights[candidate.shard()]) / rate
             < estimateNanos(candidate.owner(), candidate.owner().lastGrantWeight / 2)) {
-          addShard(candidate.shard());
+          addShard(candidate.shard(), candidate.owner());
         }
       }
     }

@@ -45,8 +45,7 @@ final class StageClaims {
   /** A fixed layout has an object per split. */
   private static final int MAX_FIXED_SPLIT_COUNT = 512;
 
-  /** For a task with a small output, which would otherwise end only to bound that. */
-  private static final long MAX_AGGREGATED_ROWS_PER_CORE = 256_000_000;
+  
 
   private static final int SHARDS_PER_CORE_WITHOUT_MAP = 16;
 
@@ -258,15 +257,13 @@ final class StageClaims {
   }
 
   private ShardGrant createGrant(Task task, int[] shards, WorkerSlots worker) {
-    boolean isLast =
-        openTasks.get(worker) != task
-            || !getPool().hasShardsFor(worker)
-            || getPool().sumWeights(requireNonNull(task.shards)) >= getMaxTaskWeight(worker);
+    boolean isOpen = openTasks.get(worker) == task;
+    boolean isLast = !isOpen || !getPool().hasShardsFor(worker) || getPool().getAttemptWeight(worker) >= getMaxTaskWeight(worker);
     if (isLast) {
       closeTask(task, worker);
     }
     return scan != null
-        ? scan.createGrant(shards, worker, isLast)
+        ? scan.createGrant(shards, worker, isOpen && getPool().hasGrantedOnlyToReplicas(), isLast)
         : new ShardGrant(map.getShardCount(), shards, List.of(), isLast);
   }
 
@@ -274,11 +271,10 @@ final class StageClaims {
     int coreCount = worker.getWorker().coreCount();
     boolean hasSmallOutput =
         run.stage.partitionCount() == 1
-            && job.workloadClass() == WorkloadClass.INTERACTIVE
             && (run.stage.root() instanceof PlanNode.Aggregate
                 || run.stage.root() instanceof PlanNode.TopN);
     return hasSmallOutput
-        ? coreCount * MAX_AGGREGATED_ROWS_PER_CORE
+        ? coreCount * TaskSizer.getMaxTaskRows(job.workloadClass(), 1)
         : TaskSizer.getMaxTaskRows(job.workloadClass(), coreCount);
   }
 

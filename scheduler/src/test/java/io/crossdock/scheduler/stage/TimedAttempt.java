@@ -122,6 +122,10 @@ final class TimedAttempt {
       scannedRowCount += rowCount;
       coveredRowCount += rowCount;
       remainingSeconds += rowCount * query.model.nanosPerRow() / 1e9;
+      if (cluster.isFirstReplica(split, worker)) {
+        continue;
+      }
+      query.movedRowCount += split.estimateRowCount();
       if (!cluster.isStoredOn(split, worker)) {
         remainingSeconds += rowCount * STORED_BYTES_PER_ROW * TimedWorker.SECONDS_PER_BYTE;
       }

@@ -141,6 +141,10 @@ final class TimedCluster {
     return workers.get(address.port());
   }
 
+  boolean isFirstReplica(Split split, TimedWorker worker) {
+    return worker.identity.name().equals(scheduler.getPlacementMap().findReplica(split.getPlacementHash(), _ -> true));
+  }
+
   boolean isStoredOn(Split split, TimedWorker worker) {
     return scheduler
             .getPlacementMap()

@@ -18,6 +18,9 @@ final class TimedQuery {
 
   long scannedRowCount;
   long requestCount;
+
+  /** The rows that another worker than their first replica has scanned. */
+  long movedRowCount;
   double latency = Double.POSITIVE_INFINITY;
   @Nullable JobCounters counters;
 

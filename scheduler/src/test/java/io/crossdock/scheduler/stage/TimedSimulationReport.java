@@ -46,8 +46,8 @@ final class TimedSimulationReport {
       cluster.masterMessageBytes = 0;
       TimedQuery query = cluster.runQuery(new QueryModel("scan", 1, 10, 0));
       System.out.printf(
-          "scan %d: %.1f ms of master CPU, %.1f MB sent, %.2f s%n",
-          run, cluster.masterCpuNanos / 1e6, cluster.masterMessageBytes / 1e6, query.latency);
+          "scan %d: %.1f ms of master CPU, %.1f MB sent, %.2f s, %.0f%% of the rows moved%n",
+          run, cluster.masterCpuNanos / 1e6, cluster.masterMessageBytes / 1e6, query.latency, 100.0 * query.movedRowCount / query.expectedRowCount);
     }
   }
 
@@ -68,13 +68,14 @@ final class TimedSimulationReport {
               / SEEDS.size();
     }
     System.out.printf(
-        "%s: p50 %.2f s, p95 %.2f s, p99 %.2f s, busy %.0f%%, %.0f requests per query%n",
+        "%s: p50 %.2f s, p95 %.2f s, p99 %.2f s, busy %.0f%%, %.0f requests per query, %.0f%% of the rows moved%n",
         name,
         TimedCluster.findLatency(queries, 0.5),
         TimedCluster.findLatency(queries, 0.95),
         TimedCluster.findLatency(queries, 0.99),
         100 * busyFraction,
-        queries.stream().mapToLong(query -> query.requestCount).average().orElseThrow());
+        queries.stream().mapToLong(query -> query.requestCount).average().orElseThrow(),
+        100.0 * queries.stream().mapToLong(query -> query.movedRowCount).sum() / queries.stream().mapToLong(query -> query.expectedRowCount).sum());
     queries.stream()
         .collect(
             Collectors.groupingBy(query -> query.model.name(), TreeMap::new, Collectors.toList()))
