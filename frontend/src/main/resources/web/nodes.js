@@ -1,4 +1,4 @@
-// Renders the usage of each workload class, and the masters and workers.
+// Renders the usage of each workload class, and the masters and workers. Usage is null except for superusers.
 import {createBar, createElement, createState, createTable} from './dom.js';
 import {formatBytes, sumColumn} from './format.js';
 
@@ -15,7 +15,7 @@ export function addCoreUsage(nodes, previousNodes, intervalMillis) {
   for (const node of nodes) {
     const previous = previousByName.get(node.name);
     for (const name of WORKLOAD_CLASSES) {
-      node[`${name}_cores`] = previous?.incarnation === node.incarnation
+      node[`${name}_cores`] = previous?.incarnation === node.incarnation && node[`${name}_cpu_ms`] !== null
           ? (node[`${name}_cpu_ms`] - previous[`${name}_cpu_ms`]) / intervalMillis : NaN;
     }
   }
@@ -28,7 +28,7 @@ export function createNodeLink(node) {
 
 /** A part is [className, bytes]. The remainder of usedBytes, such as the cache or replicas, has no class. */
 function createUsageBar(usedBytes, limitBytes, parts) {
-  if (limitBytes === 0) return '';
+  if (limitBytes === 0 || usedBytes === null) return '';
   const allParts = [...parts, ['other', Math.max(0, usedBytes - parts.reduce((sum, [, bytes]) => sum + bytes, 0))]];
   const bar = createBar(allParts.map(([name, bytes]) => [bytes / limitBytes, name]), `${formatBytes(usedBytes)} of ${formatBytes(limitBytes)}`);
   bar.title = allParts.map(([name, bytes]) => `${name}: ${formatBytes(bytes)}`).join('\n');
@@ -47,7 +47,7 @@ export function renderUsage(nodes) {
   const workers = listLiveWorkers(nodes);
   const createTotal = (name, usedColumn, limitColumn, formatValue) => {
     const [used, limit] = [sumColumn(workers, usedColumn), sumColumn(workers, limitColumn)];
-    return Number.isNaN(used) ? '' : createBar([[used / limit, name]], `${formatValue(used)} of ${formatValue(limit)}`);
+    return Number.isNaN(used) || workers[0][usedColumn] === null ? '' : createBar([[used / limit, name]], `${formatValue(used)} of ${formatValue(limit)}`);
   };
   return createTable(workers.length === 0 ? [] : WORKLOAD_CLASSES, name => name, [
     ['Workload class', name => createElement('span', {className: `legend ${name}`}, name)],
@@ -73,7 +73,7 @@ export function renderNodes(nodes) {
         WORKLOAD_CLASSES.map(name => [name, node[`${name}_memory_bytes`]])))],
     ['Disk', renderIfLiveWorker(node => createUsageBar(node.disk_used_bytes, node.disk_limit_bytes,
         WORKLOAD_CLASSES.map(name => [name, node[DISK_COLUMNS[name]]])))],
-    ['Cache', renderIfLiveWorker(node => formatBytes(node.cache_bytes)), 'number'],
+    ['Cache', renderIfLiveWorker(node => node.cache_bytes === null ? '' : formatBytes(node.cache_bytes)), 'number'],
     ['Tasks', renderIfLiveWorker(node => node.task_count), 'number'],
   ], 'No nodes.');
 }

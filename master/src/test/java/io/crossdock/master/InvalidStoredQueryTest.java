@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,14 +45,19 @@ class InvalidStoredQueryTest {
                 new Keyspace<>("cluster_version", ClusterVersion.class),
                 "version",
                 new ClusterVersion(4));
-            transaction.remove(new Keyspace<>("stream_plan_checks", Record.class), "latest");
+            transaction.remove(new Keyspace<>("stream_plan_checks", Record.class), "complete");
           });
 
       cluster.restartNodes();
       assertThat(runScript(cluster, FAILED_VIEWS))
           .containsExactlyInAnyOrder("ambiguous", "doubled");
 
-      runScript(cluster, "RESUME JOB doubled");
+      for (String sql :
+          List.of("RESUME JOB doubled", "RESUME JOB doubled SKIP MISSING OFFSETS", "PAUSE JOB doubled; COMMIT; RESUME JOB doubled")) {
+        assertThatThrownBy(() -> runScript(cluster, sql))
+            .hasMessageContainingAll("the plan of an earlier release", "RESUME JOB public.doubled FORCE");
+      }
+      runScript(cluster, "RESUME JOB doubled FORCE; PAUSE JOB doubled; RESUME JOB doubled");
       cluster.restartNodes();
       assertThat(runScript(cluster, FAILED_VIEWS)).containsExactly("ambiguous");
 

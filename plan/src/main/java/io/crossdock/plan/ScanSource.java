@@ -65,8 +65,16 @@ public sealed interface ScanSource {
     }
   }
 
-  /** A Kafka topic: up to its current end in a query, unbounded in a stream. */
-  record Kafka(SourceDefinition definition) implements ScanSource {}
+  /**
+   * A Kafka topic: up to its current end in a query, unbounded in a stream.
+   *
+   * @param redactsErrors whether the user may not see the events' values in errors
+   */
+  record Kafka(SourceDefinition definition, boolean redactsErrors) implements ScanSource {
+    public Kafka(SourceDefinition definition) {
+      this(definition, false);
+    }
+  }
 
   /**
    * One INT or LONG column of {@code count} values: {@code start}, {@code start + step} and so on.

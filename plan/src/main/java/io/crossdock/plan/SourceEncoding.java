@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param hasTextDecimals whether Debezium writes decimals as text, and not as Base64
  * @param binaryMode how Debezium writes bytes as a string; null if the source does not declare it
  * @param skipsUnsupportedChanges whether a change that cannot be applied is only an invalid event
+ * @param skipsInvalidEvents whether a query omits an invalid event instead of failing
  */
 public record SourceEncoding(
     Envelope envelope,
     @Nullable String registryUrl,
     boolean hasTextDecimals,
     @Nullable BinaryMode binaryMode,
-    boolean skipsUnsupportedChanges) {
+    boolean skipsUnsupportedChanges,
+ boolean skipsInvalidEvents) {
   public static final String FORMAT = "format";
   public static final String ENVELOPE = "envelope";
   public static final String REGISTRY_URL = "schema_registry_url";
@@ -31,6 +33,7 @@ public record SourceEncoding(
   public static final String DECIMAL_HANDLING_MODE = "decimal_handling_mode";
   public static final String BINARY_HANDLING_MODE = "binary_handling_mode";
   public static final String ON_UNSUPPORTED_CHANGE = "on_unsupported_change";
+  public static final String ON_INVALID_EVENT = "on_invalid_event";
   public static final Set<String> OPTION_NAMES =
       Set.of(
           FORMAT,
@@ -40,7 +43,8 @@ public record SourceEncoding(
           REGISTRY_PASSWORD,
           DECIMAL_HANDLING_MODE,
           BINARY_HANDLING_MODE,
-          ON_UNSUPPORTED_CHANGE);
+          ON_UNSUPPORTED_CHANGE,
+ ON_INVALID_EVENT);
 
   /** What a record's value is. */
   public enum Envelope {
@@ -97,7 +101,8 @@ public record SourceEncoding(
             ? TextFormat.parseChoice(options, BINARY_HANDLING_MODE, BinaryMode.BYTES)
             : null,
         TextFormat.parseChoice(options, ON_UNSUPPORTED_CHANGE, FailureAction.FAIL)
-            == FailureAction.SKIP);
+            == FailureAction.SKIP,
+        TextFormat.parseChoice(options, ON_INVALID_EVENT, FailureAction.FAIL) == FailureAction.SKIP);
   }
 
   /** The error does not quote {@code url}, which can contain a password. */

@@ -1,5 +1,12 @@
 package io.crossdock.cli.shell;
 
+import com.google.common.net.InetAddresses;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.base.Ascii;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
+import org.postgresql.Driver;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.cli.command.CommandException;
@@ -79,7 +86,51 @@ record ConnectionSettings(String jdbcUrl, Map<String, String> driverProperties) 
     properties.setProperty("preferQueryMode", "extendedForPrepared");
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("socketFactory", KeepAliveSocketFactory.class.getName());
-    return DriverManager.getConnection(jdbcUrl, properties);
+    if (!needsVerification()) {
+      return DriverManager.getConnection(jdbcUrl, properties);
+    }
+    properties.setProperty("sslmode", "verify-full");
+    if (!parseUrl().containsKey("sslrootcert")
+        && !Files.exists(Path.of(System.getProperty("user.home"), ".postgresql", "root.crt"))) {
+      properties.setProperty("sslfactory", DefaultJavaSSLFactory.class.getName());
+    }
+    try {
+      return DriverManager.getConnection(jdbcUrl, properties);
+    } catch (SQLException e) {
+      if (!Ascii.toUpperCase(String.valueOf(e.getMessage())).matches("(?s).*(SSL|HOSTNAME).*")) {
+        throw e;
+      }
+      throw new SQLException(
+          "%s (beyond loopback, PGSSLMODE defaults to verify-full; set PGSSLROOTCERT to the authority's file, or PGSSLMODE=prefer to send the password to an unverified server)"
+              .formatted(e.getMessage()),
+          e.getSQLState(),
+          e);
+    }
+  }
+
+  /** Returns true if no TLS mode is set, and the password would leave this machine. */
+  boolean needsVerification() {
+    Properties settings = parseUrl();
+    return !settings.containsKey("sslmode")
+        && !settings.containsKey("ssl")
+        && !Splitter.on(',')
+            .splitToStream(settings.getProperty("PGHOST", "localhost"))
+            .allMatch(ConnectionSettings::isLoopback);
+  }
+
+  /** Returns the properties with those of the URL, or none if the driver will reject the URL. */
+  private Properties parseUrl() {
+    Properties properties = new Properties();
+    properties.putAll(driverProperties);
+    return Objects.requireNonNullElse(Driver.parseURL(jdbcUrl, properties), new Properties());
+  }
+
+  /** A name other than localhost is not resolved, because its answer is not authenticated. */
+  private static boolean isLoopback(String host) {
+    String address = CharMatcher.anyOf("[]").trimFrom(host);
+    return host.equalsIgnoreCase("localhost")
+        || (InetAddresses.isInetAddress(address)
+            && InetAddresses.forString(address).isLoopbackAddress());
   }
 
   @Override

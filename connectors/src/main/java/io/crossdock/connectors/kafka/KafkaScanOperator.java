@@ -26,14 +26,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The scan of {@code SELECT} on a source: the valid events of fixed offset ranges that pass the
- * scan's filter. It omits invalid events, as a view does. A compacted range of a source with a
+ * The scan of {@code SELECT} on a source: the events of fixed offset ranges that pass the
+ * scan's filter. An invalid event fails it, unless the source skips those. A compacted range of a source with a
  * primary key extends to its partition's current end, unless it has an expected row count.
  */
 public final class KafkaScanOperator implements SourceOperator {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
   private final SourceDefinition source;
+  private final boolean redactsErrors;
   private final RecordDecoder decoder;
   private final Operator filter;
   private final List<Split.Kafka> pendingSplits;
@@ -48,7 +49,9 @@ public final class KafkaScanOperator implements SourceOperator {
 
   public KafkaScanOperator(
       PlanNode.TableScan scan, List<Split> splits, SecretCipher cipher, OperatorContext context) {
-    source = cipher.decryptOptions(((ScanSource.Kafka) scan.source()).definition());
+    ScanSource.Kafka topic = (ScanSource.Kafka) scan.source();
+    source = cipher.decryptOptions(topic.definition());
+    redactsErrors = topic.redactsErrors();
     decoder =
         new RecordDecoder(
             source, scan.columns().stream().map(column -> column.source().name()).toList());
@@ -93,7 +96,8 @@ public final class KafkaScanOperator implements SourceOperator {
     if (compacted != null) {
       compacted.checkTombstones(KafkaSettings.getTopic(source), range.partitionId(), startMillis);
     }
-    RowBatch batch = decoder.decodeChunk(chunk).rows();
+    RecordDecoder.DecodedChunk decoded = decoder.decodeChunk(chunk);
+ RowBatch batch = decoded.rows();
     unreadRowCounts.computeIfPresent(range.partitionId(), (_, count) -> count - batch.rowCount());
     // The end of a range is reached by position, because its last offsets may hold no record.
     long nextOffset = chunk.getNextPosition().nextOffset();
@@ -111,8 +115,9 @@ public final class KafkaScanOperator implements SourceOperator {
     }
     decoder
         .findFatalError(chunk, range.startOffset())
+        .or(() -> decoder.findInvalidEvent(chunk, decoded.errors(), range.startOffset()))
         .ifPresent(error -> {
-          throw error;
+          throw redactsErrors ? error.redactMessage() : error;
         });
     if (openRanges.isEmpty()) {
       close();

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.kafka;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -135,14 +136,7 @@ public final class RecordDecoder {
     if (chunk.getEncoding().skipsUnsupportedChanges()) {
       return Optional.empty();
     }
-    NavigableMap<Integer, String> reasons = new TreeMap<>(messages.getUnsupportedChanges());
-    (plainDecoder != null
-            ? plainDecoder.getErrors().stream()
-            : Stream.of(messages.getNewRows(), messages.getKeys(), messages.getOldKeys())
-                .flatMap(columns -> columns.getDecoderErrors().stream()))
-        .filter(error -> error.sqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
-        .forEach(error -> reasons.putIfAbsent(error.recordIndex(), error.reason()));
-    return reasons.entrySet().stream()
+    return listUnsupportedChanges().entrySet().stream()
         .filter(change -> chunk.getOffset(change.getKey()) >= firstOffset)
         .findFirst()
         .map(change ->
@@ -154,6 +148,46 @@ public final class RecordDecoder {
                         KafkaSettings.getTopic(source),
                         change.getValue(),
                         SourceEncoding.ON_UNSUPPORTED_CHANGE)));
+  }
+
+  /**
+   * Returns the error that fails a query, which has no error table, for the first invalid event of
+   * the latest decoded {@code chunk} at or after {@code firstOffset}.
+   */
+  public Optional<QueryException> findInvalidEvent(
+      RecordChunk chunk, List<RecordError> errors, long firstOffset) {
+    if (errors.isEmpty() || chunk.getEncoding().skipsInvalidEvents()) {
+      return Optional.empty();
+    }
+    Set<Integer> unsupportedIndexes = listUnsupportedChanges().keySet();
+    return errors.stream()
+        .filter(error ->
+            chunk.getOffset(error.recordIndex()) >= firstOffset
+                && !unsupportedIndexes.contains(error.recordIndex()))
+        .findFirst()
+        .map(error ->
+            new QueryException(
+                error.sqlState(),
+                "invalid event at offset %d of partition %d of topic \"%s\": %s. To omit invalid events from queries, run ALTER SOURCE %s SET (%s = 'skip')"
+                    .formatted(
+                        chunk.getOffset(error.recordIndex()),
+                        chunk.getPartitionId(),
+                        KafkaSettings.getTopic(source),
+                        error.reason(),
+                        source.name(),
+                        SourceEncoding.ON_INVALID_EVENT)));
+  }
+
+  /** Returns the reason of each change of the latest chunk that cannot be applied, by its index. */
+  private NavigableMap<Integer, String> listUnsupportedChanges() {
+    NavigableMap<Integer, String> reasons = new TreeMap<>(messages.getUnsupportedChanges());
+    (plainDecoder != null
+            ? plainDecoder.getErrors().stream()
+            : Stream.of(messages.getNewRows(), messages.getKeys(), messages.getOldKeys())
+                .flatMap(columns -> columns.getDecoderErrors().stream()))
+        .filter(error -> error.sqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+        .forEach(error -> reasons.putIfAbsent(error.recordIndex(), error.reason()));
+    return reasons;
   }
 
   private @Nullable String findError(RecordChunk chunk, int recordIndex) {

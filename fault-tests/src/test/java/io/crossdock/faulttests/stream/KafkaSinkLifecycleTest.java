@@ -102,6 +102,30 @@ class KafkaSinkLifecycleTest {
   }
 
   @Test
+  void dropPausesARunningSinkUntilItsTransactionEnds() throws Exception {
+    fixture.createSource("busy_events", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "busy", 1);
+    String query = "SELECT v FROM busy_events";
+    String stateQuery = "SELECT state FROM system.streams WHERE name = 'busy'";
+    fixture.executeSql(topic.formatCreateSink(query));
+    try (Connection connection = fixture.getCluster().openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; DROP SINK busy");
+      assertThat(fixture.queryRows(stateQuery)).containsExactly("paused");
+      statement.execute("ROLLBACK");
+      assertThat(fixture.queryRows(stateQuery)).containsExactly("running");
+
+      fixture.sendValues("busy_events", 1);
+      fixture.waitUntilCommitted("busy");
+      statement.execute("BEGIN; DROP SINK busy");
+      fixture.sendValues("busy_events", 2);
+      statement.execute("COMMIT");
+    }
+    fixture.executeSql(topic.formatCreateSink(query, RESUME));
+    assertThat(topic.readMessages()).containsExactly("null {'v':1}", "null {'v':2}");
+  }
+
+  @Test
   void continuesADroppedSinkWithoutRepeatingMessages() throws Exception {
     fixture.createSource("notices", 1, "v INTEGER");
     SinkTopic topic = new SinkTopic(fixture, "continued", 1);
@@ -273,7 +297,6 @@ class KafkaSinkLifecycleTest {
   }
 
   @Test
-  @ExpectedFailure("the messages of both successors.*could not find.*:-2")
   void secondSuccessorResumesAtItsOwnOffsetsAfterTheDropOfTheFirst() throws Exception {
     fixture.createSource("departures", 1, "v INTEGER");
     SinkTopic topic = new SinkTopic(fixture, "split_signs", 1);

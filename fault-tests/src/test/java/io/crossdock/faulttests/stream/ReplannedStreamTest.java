@@ -18,7 +18,7 @@ class ReplannedStreamTest {
     checkArchive(
         "3-text",
         fixture -> {
-          fixture.executeSql("RESUME JOB by_label", "RESUME JOB settings", "RESUME JOB labels");
+          fixture.executeSql("RESUME JOB by_label FORCE", "RESUME JOB settings FORCE", "RESUME JOB labels FORCE");
           sendEvent(fixture);
 
           fixture.assertRows("SELECT label, amount FROM labels WHERE id = 3", "ab  .|0.00");
@@ -41,15 +41,15 @@ class ReplannedStreamTest {
               .containsExactlyInAnyOrder("by_label", "settings", "labels", "codes");
           assertThat(fixture.waitForFailure("labels")).contains("\"amount\"", "scale", "SWAP");
           assertThat(fixture.waitForFailure("codes")).contains("\"code\"", "padding", "SWAP");
-          assertThat(fixture.waitForFailure("by_label")).contains("padding", "SWAP", "RESUME JOB");
+          assertThat(fixture.waitForFailure("by_label")).contains("padding", "SWAP");
 
           fixture.executeSql(
               """
               CREATE MATERIALIZED VIEW rebuilt AS
               SELECT concat(least(short_code::char(4), long_code::char(6)), '.') AS label, count(*) AS scan_count FROM scans GROUP BY 1\
               """,
-              "RESUME JOB settings",
-              "RESUME JOB labels");
+              "RESUME JOB settings FORCE",
+              "RESUME JOB labels FORCE");
           fixture.sendEvents("scans", 0, "{'id': 2, 'short_code': 'ab', 'long_code': 'cd'}");
           fixture.waitUntilCommitted("rebuilt");
           fixture.executeSql("ALTER MATERIALIZED VIEW by_label SWAP WITH rebuilt");
@@ -91,7 +91,7 @@ class ReplannedStreamTest {
           fixture.sendEvents("scans", 0, "{'hub_id': 1, 'code': '2', 'ts': '2026-03-15'}");
           fixture.waitForRows("SELECT * FROM wrong_lookup", "1|hub 1", "2|new hub");
 
-          fixture.executeSql("RESUME JOB wrong_guard");
+          fixture.executeSql("RESUME JOB wrong_guard FORCE");
           fixture.getCluster().restartCluster();
           fixture.assertRows(
               "SELECT state FROM system.streams WHERE name = 'wrong_guard'", "running");

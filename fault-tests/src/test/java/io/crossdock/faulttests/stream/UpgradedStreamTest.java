@@ -111,7 +111,7 @@ class UpgradedStreamTest {
       throws Exception {
     for (String name :
         fixture.queryRows("SELECT name FROM system.streams WHERE state = 'failed'")) {
-      fixture.executeSql("RESUME JOB " + name);
+      fixture.executeSql("RESUME JOB " + name + " FORCE");
     }
     long eventCount = Long.parseLong(fixture.queryRows("SELECT count(*) FROM events").getFirst());
     List<String> events = Files.readAllLines(EVENT_FILE);

@@ -1,5 +1,7 @@
 package io.crossdock.master.migration;
 
+import io.crossdock.sql.stream.CorrectedFunctions;
+import io.crossdock.metastore.stream.PlanDefect;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.OutputReplanner;
 import io.crossdock.metadata.ClusterVersion;
@@ -26,9 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Stops the outputs that have {@link PlanDefects}. They keep their rows, state and offsets. A
- * master of 5caccb41 can add such an output until the upgrade is finalized, so each start repeats
- * the check until one has followed that.
+ * Stops the outputs of earlier releases that have {@link PlanDefects}. It runs once, before the
+ * cluster version is raised.
  */
 final class DefectivePlanUpgrade {
   /** Shows that no plan of an earlier cluster version is unchecked. */
@@ -36,7 +37,11 @@ final class DefectivePlanUpgrade {
 
   private static final Keyspace<PlanCheck> CHECKS =
       new Keyspace<>("stream_plan_checks", PlanCheck.class);
-  private static final String KEY = "latest";
+  private static final String KEY = "complete";
+  private static final String ERROR_PREFIX = "the plan of an earlier release";
+
+  /** Ends the error of an output that an earlier release has stopped for its plan. */
+  private static final String EARLIER_ERROR_SUFFIX = ", or accept that with RESUME JOB";
 
   private final BiFunction<MetadataTransaction, List<String>, StatementScope> scopeFactory;
 
@@ -51,20 +56,24 @@ final class DefectivePlanUpgrade {
       return;
     }
     for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
-      // RESUME JOB accepts a defect, so it stops an output only once.
-      if (snapshot.get(CHECKS, buildKey(output)).isEmpty()) {
-        findDefect(snapshot, output)
-            .ifPresent(
-                defect -> log.update(transaction -> stopOutput(transaction, output, defect)));
-      }
+      findStoredError(output)
+          .or(() ->
+              findDefect(snapshot, output)
+                  .map(defect -> "%s %s; %s".formatted(ERROR_PREFIX, defect, output.describeRebuild())))
+          .ifPresent(error -> log.update(transaction -> stopOutput(transaction, output.getId(), error)));
     }
-    int version = ClusterVersion.getVersion(snapshot);
-    if (version >= VersionRange.VERSION_5) {
-      log.update(transaction -> {
-        transaction.list(CHECKS).keySet().forEach(key -> transaction.remove(CHECKS, key));
-        transaction.put(CHECKS, KEY, new PlanCheck(version));
-      });
-    }
+    log.update(transaction -> {
+      transaction.list(CHECKS).keySet().forEach(key -> transaction.remove(CHECKS, key));
+      transaction.put(CHECKS, KEY, new PlanCheck(ClusterVersion.getVersion(snapshot)));
+    });
+  }
+
+  /** Returns the cause for which an earlier upgrade has stopped {@code output}. */
+  private static Optional<String> findStoredError(StreamOutput output) {
+    return Optional.ofNullable(output.error())
+        .filter(error -> error.startsWith(ERROR_PREFIX) || error.endsWith(EARLIER_ERROR_SUFFIX))
+        .map(error ->
+            error.replace(EARLIER_ERROR_SUFFIX, "").replace(", which RESUME JOB accepts", ""));
   }
 
   private Optional<String> findDefect(MetadataSnapshot snapshot, StreamOutput output) {
@@ -84,8 +93,18 @@ final class DefectivePlanUpgrade {
                     output, scopeFactory.apply(transaction, searchPath), errors::add)
                     .stream())
             .findFirst();
-    return PlanDefects.findDefect(output.spec().plan(), stageIdsWithState, () -> current)
+    StreamPlan stored = output.spec().plan();
+ return PlanDefects.findDefect(stored, stageIdsWithState, () -> current)
         .or(() -> current.flatMap(plan -> OutdatedColumns.findDefect(output, plan)))
+        .or(() ->
+            current
+                .filter(_ -> !output.isTableSink())
+                .flatMap(plan -> PlanDefects.findPaddedResult(stored, plan)))
+        .or(() -> PlanDefects.findIgnoredFall(stored, OutputReplanner.getTargetKind(output)))
+        .or(() ->
+            ClusterVersion.getVersion(snapshot) < VersionRange.VERSION_5
+                ? CorrectedFunctions.findDefect(stored)
+                : Optional.empty())
         .or(() ->
             // The search path is not stored, so a query that plans with any path can be valid.
             errors.size() == searchPaths.size()
@@ -94,8 +113,7 @@ final class DefectivePlanUpgrade {
   }
 
   /**
-   * A plan whose query no longer plans can have any defect. The last master of an upgrade starts
-   * before the finalization and sees all earlier plans, so a later start stops no output for that.
+   * A plan of cluster version 4 or earlier whose query no longer plans can have any defect.
    */
   private static Optional<String> describeInvalidQuery(
       MetadataSnapshot snapshot, List<QueryException> errors) {
@@ -109,7 +127,7 @@ final class DefectivePlanUpgrade {
         .filter(Set.of(SqlState.AMBIGUOUS_COLUMN, SqlState.UNDEFINED_FUNCTION)::contains)
         .findFirst()
         .map(state ->
-            "may give wrong rows, which RESUME JOB accepts: it cannot be checked, because its query is now invalid (SQLSTATE %s)"
+            "may give wrong rows: it cannot be checked, because its query is now invalid (SQLSTATE %s)"
                 .formatted(state.getCode()));
   }
 
@@ -124,30 +142,17 @@ final class DefectivePlanUpgrade {
     return Stream.of("53", "57", "58", "XX").anyMatch(error.getSqlState().getCode()::startsWith);
   }
 
-  /** Returns the key that shows that the output has been stopped for its present query. */
-  private static String buildKey(StreamOutput output) {
-    return output.getId() + "/" + output.sql().hashCode();
-  }
-
-  private static void stopOutput(
-      MetadataTransaction transaction, StreamOutput checked, String defect) {
-    StreamOutput output = transaction.get(StreamCatalog.OUTPUTS, checked.getId()).orElse(null);
-    if (output == null || !output.sql().equals(checked.sql())) {
+  private static void stopOutput(MetadataTransaction transaction, String outputId, String error) {
+    // Once another master has completed the check, a statement can have accepted the defect.
+    if (transaction.get(CHECKS, KEY).isPresent()
+        || transaction.get(PlanDefect.KEYSPACE, outputId).isPresent()) {
       return;
     }
-    String error =
-        "the plan of an earlier release %s; %s".formatted(defect, output.describeRebuild());
+    StreamOutput output = transaction.get(StreamCatalog.OUTPUTS, outputId).orElseThrow();
     transaction.put(
-        CHECKS, buildKey(output), new PlanCheck(ClusterVersion.getVersion(transaction)));
-    if (!error.equals(output.error())) {
-      transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
-      transaction.put(
-          StreamCatalog.OUTPUTS,
-          output.getId(),
-          output.withStatus(StreamOutput.Status.FAILED, error));
-      transaction
-          .get(JobLease.KEYSPACE, output.spec().jobId())
-          .ifPresent(lease -> lease.advanceEpoch(transaction));
-    }
+        StreamCatalog.OUTPUTS, outputId, PlanDefect.failOutput(transaction, output, error));
+    transaction
+        .get(JobLease.KEYSPACE, output.spec().jobId())
+        .ifPresent(lease -> lease.advanceEpoch(transaction));
   }
 }

@@ -36,7 +36,6 @@ public final class SystemTableReader {
   /** The tables whose rows belong to no role. */
   private static final Set<String> PUBLIC_TABLES =
       Set.of(
-          "nodes",
           "node_versions",
           "default_privileges",
           "load_samples",
@@ -48,6 +47,8 @@ public final class SystemTableReader {
           // The increase of a total during a query has the figures that its own counters hide.
           "worker_counters",
           Set.of("worker_name", "incarnation", "name"),
+          "nodes",
+          Set.of("name", "role", "state", "is_leader", "address", "incarnation", "core_count", "memory_limit_bytes", "disk_limit_bytes", "task_count", "http_port", "is_draining"),
           "sessions",
           Set.of("pid", "user_name", "master_name", "application_name"),
           "jobs",

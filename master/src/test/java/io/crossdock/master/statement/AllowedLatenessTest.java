@@ -1,5 +1,8 @@
 package io.crossdock.master.statement;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,6 +62,9 @@ class AllowedLatenessTest {
 
   @AfterEach
   void stopBrokers() throws IOException {
+    if (!runSql(session, "SELECT 1 FROM pg_tables WHERE tablename = 'final_times' AND schemaname = current_schema()").isEmpty()) {
+      runSql(session, "DROP SINK IF EXISTS result FORCE");
+    }
     runSql(session, "DROP SOURCE scans CASCADE; DROP SOURCE orders CASCADE");
     session.close();
     scans.close();
@@ -103,6 +109,38 @@ class AllowedLatenessTest {
       return !runSql(session, "TABLE final_times").isEmpty();
     });
     assertThat(runSql(session, "SELECT n FROM final_times")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH (allowed_lateness = '1 minute') AS SELECT ts, count(*) FROM orders GROUP BY 1",
+        "WITH (allowed_lateness = '1 minute') AS SELECT DISTINCT ON (ts::date) ts, 1 FROM orders ORDER BY ts::date, ts",
+        "AS SELECT ts, 1 FROM orders WHERE ts < now() - INTERVAL '1000000 hours'"
+      })
+  void dropOfASinkWithPendingRowsNeedsForce(String definition) {
+    runSql(session, "CREATE TABLE final_times (ts timestamp, n bigint)");
+    runSql(session, "CREATE SINK result INTO final_times " + definition);
+    sendEvent(orders, "2020-01-01 12:00");
+    for (String sql : List.of("DROP SINK result", "DROP SOURCE orders CASCADE")) {
+      assertThatThrownBy(() -> runSql(session, sql)).hasMessageContaining("pending rows");
+    }
+    runSql(session, "DROP SINK result FORCE");
+  }
+
+  @Test
+  void sinkWhoseRowsAreAllFinalNeedsNoForce() {
+    runSql(
+        session,
+        """
+        CREATE TABLE final_times (ts timestamp, n bigint);
+        CREATE SINK result INTO final_times WITH (allowed_lateness = '1 minute') AS
+        SELECT ts, count(*) FROM orders WHERE extract(hour FROM ts) < 13 GROUP BY 1
+        """);
+    sendEvent(orders, "2020-01-01 12:00");
+    sendEvent(orders, "2020-01-01 14:00");
+    waitUntil(() -> !runSql(session, "TABLE final_times").isEmpty());
+    runSql(session, "DROP SINK result");
   }
 
   @Test

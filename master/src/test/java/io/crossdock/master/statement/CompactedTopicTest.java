@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
@@ -68,6 +69,33 @@ class CompactedTopicTest {
       broker.compactRecords(1);
     });
     assertThat(runSql(session, "SELECT v FROM items")).containsExactlyInAnyOrder("10", "21");
+  }
+
+  @Test
+  void invalidEventFailsQueriesUnlessTheSourceSkipsIt() {
+    broker.appendChange("2", "{\"id\": 2, \"v\": \"secret\"}");
+    runSql(
+        session,
+        "CREATE SOURCE events (v int) WITH (%s); CREATE TABLE copied (v int)"
+            .formatted(broker.formatSourceOptions()));
+    for (String sql :
+        List.of(
+            "TABLE items",
+            "SELECT count(*) FROM events",
+            "CREATE TABLE loaded AS TABLE events",
+            "INSERT INTO copied SELECT v FROM items WHERE id = 1")) {
+      assertThatThrownBy(() -> runSql(session, sql))
+          .hasMessageContainingAll("offset 2 of partition 0", "secret", "on_invalid_event");
+    }
+    runSql(
+        session,
+        "CREATE VIEW first_item AS SELECT v FROM items WHERE id = 1; CREATE ROLE reader; GRANT SELECT ON first_item TO reader");
+    runSql(session, "SET ROLE reader");
+    assertThatThrownBy(() -> runSql(session, "TABLE first_item")).hasMessageNotContaining("secret");
+    runSql(session, "RESET ROLE; DROP VIEW first_item; DROP SOURCE events");
+
+    runSql(session, "ALTER SOURCE items SET (on_invalid_event = 'skip')");
+    assertThat(runSql(session, "SELECT v FROM items")).containsExactlyInAnyOrder("10", "20");
   }
 
   @Test

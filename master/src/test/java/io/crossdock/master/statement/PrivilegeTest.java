@@ -465,7 +465,6 @@ class PrivilegeTest {
   }
 
   @Test
-  @ExpectedFailure("the CPU time that includes hidden rows")
   void totalsOfNodesExcludeTheWorkOnHiddenRows() {
     String busyNodes = "SELECT name FROM system.nodes WHERE interactive_cpu_ms > 0";
     runSql(admin, "CREATE TABLE counted AS SELECT generate_series(1, 100000) AS id");
@@ -475,6 +474,8 @@ class PrivilegeTest {
       assertThat(runSql(user, "TABLE counted_part")).isEmpty();
       waitUntil(() -> !runSql(admin, busyNodes).isEmpty());
       assertThat(runSql(user, busyNodes)).as("the CPU time that includes hidden rows").isEmpty();
+      assertThat(runSql(user, "SELECT DISTINCT state, coalesce(memory_used_bytes, cache_bytes, query_written_bytes, -1) FROM system.nodes"))
+          .containsExactly("running|-1");
     } finally {
       runSql(admin, "DROP TABLE counted CASCADE");
     }

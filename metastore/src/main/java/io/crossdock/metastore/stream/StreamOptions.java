@@ -115,7 +115,8 @@ public final class StreamOptions {
                 CHECKPOINT_INTERVAL,
                 SourceEncoding.DECIMAL_HANDLING_MODE,
                 SourceEncoding.BINARY_HANDLING_MODE,
-                SourceEncoding.ON_UNSUPPORTED_CHANGE)));
+                SourceEncoding.ON_UNSUPPORTED_CHANGE,
+ SourceEncoding.ON_INVALID_EVENT)));
     Map<String, String> options = new TreeMap<>(source.options());
     options.putAll(EventFormat.addUnitCheck(changes));
     SourceDefinition changed = source.withOptions(options);

@@ -114,6 +114,9 @@ public final class SqlTransaction {
   /** By the index of their change, which can prepare more files whenever it is applied again. */
   private final ListMultimap<Integer, String> preparedFiles = ArrayListMultimap.create();
 
+  /** By the index of their change. */
+  private final ListMultimap<Integer, Runnable> rollbackActions = ArrayListMultimap.create();
+
   private final List<String> writeIds = new ArrayList<>();
   private final List<TransactionJob> jobs = new ArrayList<>();
   private Consumer<MetadataView> sessionCheck = _ -> {};
@@ -390,6 +393,11 @@ public final class SqlTransaction {
     isViewStale = false;
   }
 
+  /** Runs {@code action} if the last staged change is discarded, or its commit may have failed. */
+  public void addRollbackAction(Runnable action) {
+    rollbackActions.put(changes.size() - 1, action);
+  }
+
   /** Makes {@code check} a precondition of the commit. What it resolves may change until then. */
   public void stageCheck(Consumer<MetadataTransaction> check) {
     stageChange(next -> {
@@ -600,6 +608,9 @@ public final class SqlTransaction {
         drainElements(
             Multimaps.filterKeys(preparedFiles, index -> index >= mark.changeCount()).values());
     startCleanup(abortedIds, unusedFiles);
+    drainElements(
+            Multimaps.filterKeys(rollbackActions, index -> index >= mark.changeCount()).values())
+        .forEach(Runnable::run);
   }
 
   private void startCleanup(List<String> abortedIds, List<String> unusedFiles) {

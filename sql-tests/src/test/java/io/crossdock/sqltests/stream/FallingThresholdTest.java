@@ -1,5 +1,6 @@
 package io.crossdock.sqltests.stream;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.sqltests.stream.IncrementalViewTest.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,10 +82,11 @@ class FallingThresholdTest {
   }
 
   @Test
-  @ExpectedFailure("step 8")
-  void viewFollowsAFallBeforeALookup() throws IOException {
-    viewFollowsLocalTimeInAutumn(
-        "SELECT a.* FROM (SELECT * FROM x WHERE ts < %s) a LEFT JOIN stored USING (k)");
+  void refusesAFallBeforeALookup() {
+    assertThatThrownBy(() ->
+            viewFollowsLocalTimeInAutumn(
+                "SELECT a.* FROM (SELECT * FROM x WHERE ts < %s) a LEFT JOIN stored USING (k)"))
+        .hasMessageContainingAll("before the lookup of a table", "now() - INTERVAL '24 hours'");
   }
 
   /** The last step is past all events, so each reader then has its query's whole result. */

@@ -126,7 +126,7 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
   /** Returns the values of the columns of {@code scan} in whole rows of its relation. */
   List<List<Object>> selectColumns(PlanNode.TableScan scan, List<List<Object>> rows) {
     List<String> names =
-        scan.source() instanceof ScanSource.Kafka(SourceDefinition source)
+        scan.source() instanceof ScanSource.Kafka(SourceDefinition source, _)
             ? source.listScanColumns().stream().map(DataType.Field::name).toList()
             : ((Relation.Scan) relations.get(getName(scan)))
                 .columns().stream().map(TableColumn::name).toList();

@@ -1,5 +1,7 @@
 package io.crossdock.sqltests.stream;
 
+import io.crossdock.sql.stream.CorrectedFunctions;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.stream.StreamPlan;
@@ -32,6 +34,7 @@ class StoredConversionsTest {
           ARRAY[rate]; ARRAY[rate]::numeric(6,1)[]; array constructor
           ARRAY[0.125]; ARRAY[0.125]::numeric(6,1)[]; array constructor
           ARRAY[rate, 1.00]; ARRAY[rate, 1]; scale of a column
+          code = 'a '; code = N'a '; trailing spaces
           size::ROW(height int, width int); size; fields
           """)
   void findsWrongConversion(String stored, String query, String expectedCause) {
@@ -52,13 +55,42 @@ class StoredConversionsTest {
         .isEmpty();
   }
 
-  @Test
-  @ExpectedFailure("the defect of the padded literal")
-  void findsALiteralOfASetOperationThatHasTheScaleOfAColumn() {
-    String items = "rate FROM scans UNION ALL SELECT ";
-    assertThat(findDefect(items + "1.00", items + "1"))
-        .as("the defect of the padded literal")
-        .isPresent();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rate FROM scans UNION ALL SELECT %s",
+        "rate, code FROM scans UNION SELECT %s, code",
+        "(SELECT max(r) FROM (VALUES (rate), (%s)) v(r))"
+      })
+  void findsAResultThatHasTheScaleOfAColumn(String items) {
+    StreamPlan padded = planItems(items.formatted("1.00"));
+    StreamPlan exact = planItems(items.formatted("1"));
+    assertThat(PlanDefects.findPaddedResult(padded, exact)).isPresent();
+    assertThat(PlanDefects.findPaddedResult(padded, padded)).isEmpty();
+    assertThat(PlanDefects.findPaddedResult(exact, exact)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          try_cast(code AS numeric); try_cast(code AS int)
+          try_cast(code AS date); code::date
+          make_timestamptz(2026, 1, 1, rate::int, 0, 0, '+02:00'); make_timestamptz(2026, 1, 1, rate::int, 0, 0, 'Europe/Berlin')
+          to_char(ts, 'HH24 TZ'); to_char(ts, 'HH24 TZH')
+          to_char(ts, 'TMYYYY'); to_char(ts, 'TMMonth')
+          to_char(ts, 'MSth'); to_char(ts, 'DDth')
+          code ~ '\\101'; code ~ '(a)\\1'
+          regexp_replace(code, '[a\\W]', ''); regexp_replace(code, '[a]\\W', '')
+          regexp_like(code, '[^a]', 'n'); regexp_like(code, '[^a]', 'i')
+          code !~* '[[:punct:]]'; code !~* '[[:alpha:]]'
+          code SIMILAR TO '[[:alpha:]]%'; code SIMILAR TO '[a-z]%'
+          """)
+  void findsCorrectedFunction(String correctedCall, String unchangedCall) {
+    assertThat(CorrectedFunctions.findDefect(planItems(correctedCall))).isPresent();
+    assertThat(CorrectedFunctions.findDefect(planItems(unchangedCall))).isEmpty();
   }
 
   private static Optional<String> findDefect(String storedItems, String currentItems) {

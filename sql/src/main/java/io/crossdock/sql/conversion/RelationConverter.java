@@ -136,7 +136,7 @@ final class RelationConverter {
         return plan.withNode(new PlanNode.Barrier(plan.node()));
       }
       case Relation.Scan scan -> {
-        if (scan.source() instanceof ScanSource.Kafka(SourceDefinition source)) {
+        if (scan.source() instanceof ScanSource.Kafka(SourceDefinition source, _)) {
           return convertSource(scan, source);
         }
         node =

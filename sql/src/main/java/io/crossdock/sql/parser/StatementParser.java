@@ -267,7 +267,7 @@ final class StatementParser {
       QualifiedName name = cursor.parseQualifiedName();
       boolean skipsMissingOffsets = cursor.acceptTokens("skip", "missing", "offsets");
       return new Statement.ResumeJob(
-          name, skipsMissingOffsets, skipsMissingOffsets && cursor.acceptTokens("force"));
+          name, skipsMissingOffsets, cursor.acceptTokens("force"));
     }
     return null;
   }

@@ -40,7 +40,7 @@ final class FallingThresholds {
     return new FallingThresholds(target, context, false);
   }
 
-  /** Returns the plan that follows the most falls. A lookup stays a lookup. */
+  /** Returns the plan that follows all falls. Throws 0A000 if none does and keeps its lookups. */
   static StreamPlan selectPlan(
       StreamTarget target,
       EvaluationContext context,
@@ -50,18 +50,25 @@ final class FallingThresholds {
     if (!thresholds.hasAppendingFilter) {
       return plan;
     }
+    StreamPlan revising;
     try {
-      StreamPlan revising = planner.apply(new FallingThresholds(target, context, true));
-      return revising.getTableScans().size() == plan.getTableScans().size()
-          ? new StreamPlan(
-              revising.stages(), context, plan.isAppendOnly() && !revising.isAppendOnly())
-          : plan;
+      revising = planner.apply(new FallingThresholds(target, context, true));
     } catch (QueryException e) {
-      if (e.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
-        throw e;
-      }
-      return plan;
+      throw e.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
+          ? createUnsupported("with an operator or option that needs its rows to be final")
+          : e;
     }
+    if (revising.getTableScans().size() != plan.getTableScans().size()) {
+      throw createUnsupported("before the lookup of a table");
+    }
+    return new StreamPlan(
+        revising.stages(), context, plan.isAppendOnly() && !revising.isAppendOnly());
+  }
+
+  private static QueryException createUnsupported(String usage) {
+    return QueryException.createUnsupported(
+        "a condition, also of an input view, on an expression of now() that can fall (local time, days in a zone with summer time, months or years) %s; use one that only rises, such as now() - INTERVAL '24 hours'"
+            .formatted(usage));
   }
 
   boolean followsFalls(ClockConditions.Condition condition, boolean isInputWeighted) {
@@ -93,12 +100,11 @@ final class FallingThresholds {
   }
 
   private boolean canFall(Expression threshold) {
+    return canFallByThreshold.computeIfAbsent(threshold, _ -> canFall(threshold, context));
+  }
+
+  static boolean canFall(Expression threshold, EvaluationContext context) {
     long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-    return canFallByThreshold.computeIfAbsent(
-        threshold,
-        _ ->
-            !new ClockThreshold(threshold, context)
-                .listFalls(nowMicros, CALENDAR_PERIOD)
-                .isEmpty());
+    return !new ClockThreshold(threshold, context).listFalls(nowMicros, CALENDAR_PERIOD).isEmpty();
   }
 }

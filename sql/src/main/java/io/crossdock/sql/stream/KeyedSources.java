@@ -72,7 +72,7 @@ public final class KeyedSources {
   }
 
   static boolean isKeyed(PlanNode.TableScan scan) {
-    return scan.source() instanceof ScanSource.Kafka(SourceDefinition source)
+    return scan.source() instanceof ScanSource.Kafka(SourceDefinition source, _)
         && !source.primaryKey().isEmpty();
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.sql.stream;
 
+import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Sets;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -32,12 +33,14 @@ final class PlanConversions {
   /** The context of a constant that is a whole output or an operand of a comparison. */
   private static final String NO_CONTEXT = "";
 
+  private static final CharMatcher SPACE = CharMatcher.is(' ');
+
   /** {@code context} names the function or the kind of expression that reads the number. */
   private record NumericConstant(String context, BigDecimal value) {}
 
   private record StringList(boolean trimsOperand, Set<String> items) {
     Set<String> trimItems() {
-      return items.stream().map(CharMatcher.is(' ')::trimTrailingFrom).collect(Collectors.toSet());
+      return items.stream().map(SPACE::trimTrailingFrom).collect(Collectors.toSet());
     }
   }
 
@@ -45,7 +48,12 @@ final class PlanConversions {
   private final Set<NumericConstant> numbers = new HashSet<>();
 
   private final Set<NumericConstant> normalizedNumbers = new HashSet<>();
+  /** The numbers, with their scales, that are a whole column of a projection or of VALUES. */
+  private final Set<BigDecimal> resultNumbers = new HashSet<>();
+
   private final Set<StringList> stringLists = new HashSet<>();
+  private final Set<String> stringOperands = new HashSet<>();
+  private final List<Expression.Call> calls = new ArrayList<>();
 
   /** The scales to which an array constructor rounds its elements. */
   private final Set<Integer> elementScales = new HashSet<>();
@@ -74,6 +82,14 @@ final class PlanConversions {
             Sets.difference(current.stringLists, stringLists).stream()
                 .anyMatch(other -> other.trimItems().equals(list.trimItems())))) {
       return Optional.of("compares the strings of an IN list with the wrong trailing spaces");
+    }
+    if (Sets.difference(stringOperands, current.stringOperands).stream()
+        .map(SPACE::trimTrailingFrom)
+        .anyMatch(text ->
+            Sets.difference(current.stringOperands, stringOperands).stream()
+                .map(SPACE::trimTrailingFrom)
+                .anyMatch(text::equals))) {
+      return Optional.of("compares a string literal with the wrong trailing spaces");
     }
     if (roundsNumberOf(current)) {
       return Optional.of("rounds a quoted number to the scale of the value beside it");
@@ -108,6 +124,18 @@ final class PlanConversions {
                         && padded.value().scale() > exact.value().scale()));
   }
 
+  /** Returns true if this plan has a constant column of {@code other} only with trailing zeros. */
+  boolean padsResultOf(PlanConversions other) {
+    return Sets.difference(other.resultNumbers, resultNumbers).stream()
+        .anyMatch(exact ->
+            resultNumbers.stream()
+                .anyMatch(padded -> padded.compareTo(exact) == 0 && padded.scale() > exact.scale()));
+  }
+
+  List<Expression.Call> getCalls() {
+    return calls;
+  }
+
   private static Stream<PlanNode> listRoots(StreamStage stage) {
     PlanNode head =
         switch (stage.head()) {
@@ -134,12 +162,25 @@ final class PlanConversions {
       case PlanNode.Values values -> {
         for (List<ScalarValue> row : values.rows()) {
           for (int i = 0; i < row.size(); i++) {
-            addValue(values.outputs().get(i).type(), row.get(i), NO_CONTEXT);
+            addResult(values.outputs().get(i).type(), row.get(i));
+ addValue(values.outputs().get(i).type(), row.get(i), NO_CONTEXT);
           }
         }
       }
-      default ->
-          OuterColumns.getExpressions(node).forEach(value -> addExpression(value, NO_CONTEXT));
+      default -> {
+        for (Expression value : OuterColumns.getExpressions(node)) {
+          if (value instanceof Expression.Literal literal) {
+            addResult(literal.type(), literal.value());
+          }
+          addExpression(value, NO_CONTEXT);
+        }
+      }
+    }
+  }
+
+  private void addResult(DataType type, ScalarValue value) {
+    if (type.kind() == TypeKind.NUMERIC && !value.isNull()) {
+      resultNumbers.add(value.toBigDecimal(type));
     }
   }
 
@@ -160,6 +201,7 @@ final class PlanConversions {
           elementScales.add(type.scale());
         }
       }
+      case Expression.Call call -> calls.add(call);
       default -> {}
     }
     String operandContext =
@@ -169,7 +211,14 @@ final class PlanConversions {
           case Expression.Comparison _ -> NO_CONTEXT;
           default -> expression.getClass().getSimpleName();
         };
-    expression.getChildren().forEach(operand -> addExpression(operand, operandContext));
+    for (Expression operand : expression.getChildren()) {
+      if (operand instanceof Expression.Literal(DataType type, ScalarValue value)
+          && type.kind() == TypeKind.TEXT
+          && !value.isNull()) {
+        stringOperands.add(value.toString());
+      }
+      addExpression(operand, operandContext);
+    }
   }
 
   /**

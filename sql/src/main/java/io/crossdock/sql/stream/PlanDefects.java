@@ -64,6 +64,29 @@ public final class PlanDefects {
                 .findDifference(current.map(PlanConversions::new).orElse(null)));
   }
 
+  /** Omit this for a sink into a table, whose columns have their own scales. */
+  public static Optional<String> findPaddedResult(StreamPlan stored, StreamPlan current) {
+    return new PlanConversions(stored).padsResultOf(new PlanConversions(current))
+        ? Optional.of(
+            "gives a literal in VALUES or a set operation the scale of a column, such as 1.00 for 1")
+        : Optional.empty();
+  }
+
+  /** A target that only appends takes each row when it first passes, so no fall concerns it. */
+  public static Optional<String> findIgnoredFall(StreamPlan stored, StreamTarget.Kind kind) {
+    boolean ignoresFall =
+        kind != StreamTarget.Kind.APPEND
+            && stored.stages().stream()
+                .anyMatch(stage ->
+                    stage.head() instanceof StageHead.Keyed(_, KeyedFunction.TimeFilter filter)
+                        && !filter.followsFalls()
+                        && filter.threshold() != null
+                        && FallingThresholds.canFall(filter.threshold(), stored.context()));
+    return ignoresFall
+        ? Optional.of("keeps the highest value of an expression of now() that can fall")
+        : Optional.empty();
+  }
+
   private static boolean ignoresItsCalls(AggregationPlan plan) {
     Set<Column> readColumns = new HashSet<>(plan.output().getOutputColumns());
     plan.output().findNodes(PlanNode.class).stream()

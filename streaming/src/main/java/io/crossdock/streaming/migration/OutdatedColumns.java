@@ -36,7 +36,7 @@ public final class OutdatedColumns {
           && type.containsType(DataType::isUnconstrainedNumeric)
           && new OutdatedText(stored).hasConditionalScale(index)) {
         return Optional.of(
-            "stores column \"%s\" with one scale, such as 0.00 for 0, which RESUME JOB accepts"
+            "stores column \"%s\" with one scale, such as 0.00 for 0"
                 .formatted(column.name()));
       }
     }

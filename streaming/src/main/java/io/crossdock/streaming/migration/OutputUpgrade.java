@@ -1,5 +1,6 @@
 package io.crossdock.streaming.migration;
 
+import io.crossdock.metastore.stream.PlanDefect;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -161,14 +162,11 @@ public final class OutputUpgrade {
   /** Stops an output that would differ from its query. It keeps its rows, state and offsets. */
   private static StreamOutput failOutput(
       MetadataTransaction transaction, StreamOutput output, String cause) {
-    transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
     String repairStep =
         output.sinkName() == null
             ? "create a second view and SWAP them"
             : "run CREATE OR REPLACE SINK";
-    return output.withStatus(
-        StreamOutput.Status.FAILED,
-        "%s; %s, or accept that with RESUME JOB".formatted(cause, repairStep));
+    return PlanDefect.failOutput(transaction, output, "%s; %s".formatted(cause, repairStep));
   }
 
   private StreamOutput convertFirstRelease(MetadataTransaction transaction, StreamOutput output) {

@@ -39,7 +39,7 @@ final class KeyedSourceRanges {
       StatementScope scope,
       BiConsumer<PlanNode, Consumer<List<ScalarValue>>> queryRunner) {
     for (PlanNode.TableScan scan : root.findNodes(PlanNode.TableScan.class)) {
-      if (!(scan.source() instanceof ScanSource.Kafka(SourceDefinition source))
+      if (!(scan.source() instanceof ScanSource.Kafka(SourceDefinition source, _))
           || source.primaryKey().isEmpty()) {
         continue;
       }

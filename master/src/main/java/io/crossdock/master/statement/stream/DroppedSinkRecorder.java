@@ -1,5 +1,8 @@
 package io.crossdock.master.statement.stream;
 
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.ClusterVersion;
@@ -164,7 +167,16 @@ final class DroppedSinkRecorder {
               storesDetails ? details : null));
     }
     // The ranges are stored last, because two of one topic would count as each other's successor.
-    ranges.values().forEach(this::retirePredecessors);
+    Set<String> sourceIds = inputs.stream().map(SourceInput::sourceId).collect(Collectors.toSet());
+    // A Kafka sink that has resumed some sources of another leaves the others to further sinks.
+    Predicate<DroppedSink> awaitsSuccessor =
+        earlier ->
+            topic != null
+                && StreamOptions.isResumed(topic.connection().options())
+                && !earlier.isSuperseded()
+                && earlier.details() != null
+                && !sourceIds.contains(earlier.details().sourceId());
+    ranges.values().forEach(range -> retirePredecessors(range, awaitsSuccessor));
     ranges.forEach(
         (rangeKey, range) -> transaction.put(StreamCatalog.DROPPED_SINKS, rangeKey, range));
   }
@@ -194,12 +206,12 @@ final class DroppedSinkRecorder {
         .toList();
   }
 
-  private void retirePredecessors(DroppedSink range) {
+  private void retirePredecessors(DroppedSink range, Predicate<DroppedSink> isKept) {
     markPredecessor(range);
     transaction
         .list(StreamCatalog.DROPPED_SINKS)
         .forEach((key, earlier) -> {
-          if (range.isSuccessorOf(earlier)) {
+          if (range.isSuccessorOf(earlier) && !isKept.test(earlier)) {
             transaction.remove(StreamCatalog.DROPPED_SINKS, key);
           }
         });

@@ -222,6 +222,15 @@ public final class OutputReplanner {
     }
   }
 
+  public static StreamTarget.Kind getTargetKind(StreamOutput output) {
+    if (output.sinkName() == null) {
+      return StreamTarget.Kind.VIEW;
+    }
+    return output.isTableSink() || output.spec().plan().isAppendOnly()
+        ? StreamTarget.Kind.APPEND
+        : StreamTarget.Kind.CHANGES;
+  }
+
   private static OutputQuery parseQuery(StreamOutput output) {
     return switch (SqlParser.parseStatements(output.sql()).getFirst().statement()) {
       case Statement.CreateMaterializedView view ->
@@ -231,10 +240,7 @@ public final class OutputReplanner {
       case Statement.CreateKafkaSink sink ->
           new OutputQuery(
               sink.query(),
-              output.spec().plan().isAppendOnly()
-                  ? StreamTarget.Kind.APPEND
-                  : StreamTarget.Kind.CHANGES,
-              sink.options());
+              getTargetKind(output), sink.options());
       default ->
           throw new IllegalStateException(
               "the statement of output %s creates no view or sink".formatted(output.getId()));

@@ -1,5 +1,11 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metastore.stream.StreamJobs;
+import io.crossdock.metadata.BackgroundUpdates;
+import io.crossdock.metadata.MetadataTransaction;
+import java.util.function.Consumer;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crossdock.metadata.Cancellation;
@@ -20,8 +26,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a drop wait until its Kafka sinks have published their committed messages. A staged change
- * must not wait itself, because its commit holds up those of the checkpoints. Not thread-safe.
+ * Lets a drop pause its Kafka sinks, and wait until they have published their committed messages. A
+ * staged change must not wait itself, because its commit holds up those of the checkpoints. Not
+ * thread-safe.
  */
 final class PublicationWait {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -29,36 +36,26 @@ final class PublicationWait {
   /** Bounds the attempts of a transaction whose snapshot does not show the publication. */
   private static final int MAX_ROUND_COUNT = 3;
 
+  /** The error of a sink that a drop has paused. PAUSE JOB removes it, so that pause stays. */
+  private static final String PAUSE_CAUSE = "paused for DROP SINK";
+
   private final MetadataLog log;
   private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
   private final Multiset<String> roundCounts = HashMultiset.create();
 
-  /** By output id, the last checkpoint with messages that preceded the statement. */
-  private final Map<String, Long> lastCheckpointIds = new HashMap<>();
-
+  private final Set<String> pausedIds = new HashSet<>();
   private @Nullable String pendingOutputId;
 
   PublicationWait(MetadataLog log) {
     this.log = log;
   }
 
-  /**
-   * Throws 55000 if Kafka may lack messages that {@code sink} committed before the statement. A
-   * running sink keeps committing messages, so no wait could include the later ones.
-   */
+  /** Throws 55000 if Kafka may lack messages that {@code sink} has committed, or can commit. */
   void checkPublished(MetadataSnapshot snapshot, StreamOutput sink) {
-    long lastCheckpointId =
-        lastCheckpointIds.computeIfAbsent(
-            sink.getId(),
-            outputId ->
-                Outbox.listBatches(log.getLocalSnapshot(), outputId).stream()
-                    .mapToLong(MessageBatch::checkpointId)
-                    .reduce(-1, Math::max));
-    long batchCount =
-        Outbox.listBatches(snapshot, sink.getId()).stream()
-            .filter(batch -> batch.checkpointId() <= lastCheckpointId)
-            .count();
-    if (batchCount > 0) {
+    int batchCount = Outbox.listBatches(snapshot, sink.getId()).size();
+    if (batchCount > 0
+        || (!roundCounts.contains(sink.getId())
+            && snapshot.get(StreamCatalog.OUTPUTS, sink.getId()).filter(StreamOutput::isRunning).isPresent())) {
       pendingOutputId = sink.getId();
       throw new QueryException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -79,6 +76,7 @@ final class PublicationWait {
     if (outputId == null || roundCounts.add(outputId, 1) >= MAX_ROUND_COUNT) {
       return false;
     }
+    pauseSink(outputId);
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     List<MessageBatch> batches = Outbox.listBatches(snapshot, outputId);
     while (!Collections.disjoint(batches, Outbox.listBatches(snapshot, outputId))) {
@@ -94,5 +92,40 @@ final class PublicationWait {
       snapshot = log.getLocalSnapshot();
     }
     return true;
+  }
+
+  private void pauseSink(String outputId) {
+    log.update(transaction ->
+        transaction
+            .get(StreamCatalog.OUTPUTS, outputId)
+            .filter(StreamOutput::isRunning)
+            .ifPresent(sink -> {
+              pausedIds.add(outputId);
+              putSink(transaction, sink.withStatus(StreamOutput.Status.PAUSED, PAUSE_CAUSE));
+            }));
+  }
+
+  /** Resumes the sinks that this drop has paused, because it will not commit. Blocks. */
+  void resumeSinks() {
+    if (pausedIds.isEmpty()) {
+      return;
+    }
+    Consumer<MetadataTransaction> resumption =
+        transaction ->
+            pausedIds.stream()
+                .flatMap(outputId -> transaction.get(StreamCatalog.OUTPUTS, outputId).stream())
+                .filter(sink -> PAUSE_CAUSE.equals(sink.error()))
+                .forEach(
+                    sink -> putSink(transaction, sink.withStatus(StreamOutput.Status.RUNNING, null)));
+    try {
+      log.update(resumption);
+    } catch (QueryException _) {
+      BackgroundUpdates.startUpdates(log, List.of(resumption));
+    }
+  }
+
+  private static void putSink(MetadataTransaction transaction, StreamOutput sink) {
+    transaction.put(StreamCatalog.OUTPUTS, sink.getId(), sink);
+    StreamJobs.advanceEpoch(transaction, sink.spec().jobId());
   }
 }

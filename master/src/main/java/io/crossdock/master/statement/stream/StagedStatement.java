@@ -65,17 +65,29 @@ public final class StagedStatement {
   }
 
   /**
-   * Stages {@code change}, which calls {@link #stageStatement}. If it drops a Kafka sink that is
-   * still publishing, it is staged again after the publication. It can then wait for a checkpoint
-   * of each job that its commit restarts.
+   * Stages {@code change}, which calls {@link #stageStatement}. If it drops a Kafka sink, it is
+   * staged again after that sink's pause and last publication. It can then wait for a checkpoint of
+   * each job that its commit restarts.
    */
   public void stageChange(
+      SqlTransaction transaction, Consumer<MetadataTransaction> change, Cancellation cancellation) {
+    try {
+      stageAfterPublication(transaction, change, cancellation);
+    } catch (RuntimeException e) {
+      publicationWait.resumeSinks();
+      throw e;
+    }
+    transaction.addRollbackAction(publicationWait::resumeSinks);
+    restartedJobIds.forEach(jobId -> restartThrottle.waitForRestart(jobId, cancellation));
+  }
+
+  private void stageAfterPublication(
       SqlTransaction transaction, Consumer<MetadataTransaction> change, Cancellation cancellation) {
     SqlTransaction.Mark mark = transaction.createMark();
     while (true) {
       try {
         transaction.stageChange(change);
-        break;
+        return;
       } catch (QueryException e) {
         if (!publicationWait.waitForPublication(cancellation)) {
           throw e;
@@ -84,7 +96,6 @@ public final class StagedStatement {
         transaction.refreshView();
       }
     }
-    restartedJobIds.forEach(jobId -> restartThrottle.waitForRestart(jobId, cancellation));
   }
 
   /**

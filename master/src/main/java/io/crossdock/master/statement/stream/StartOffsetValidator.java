@@ -215,6 +215,7 @@ final class StartOffsetValidator {
       checkOtherSinks(listOverlappingSinks(writer).stream(), _ -> true, input, start, target);
     }
     if (!allowsDuplicates) {
+      checkOwnRanges(droppedSinks, predecessor, input);
       checkMergedSinks(
           (sinksOfCluster.isEmpty() ? droppedSinks : sinksOfCluster).stream(),
           predecessor.getFilter(),
@@ -386,8 +387,42 @@ final class StartOffsetValidator {
             ownRanges.contains(range)
                 || range.findInput(writer.inputs()).isEmpty()
                 || ownRanges.stream().noneMatch(range::isSiblingOf))
+        .filter(range ->
+            ownRanges.contains(range)
+                || ownRanges.stream()
+                    .noneMatch(own -> awaitsSuccessor(own) && own.sinkName().equals(range.sinkName())))
         .sorted(Comparator.comparing(range -> !ownRanges.contains(range)))
         .toList();
+  }
+
+  private static boolean awaitsSuccessor(DroppedSink range) {
+    return range.isOfKafkaSink() && range.isResumable() && !range.isSuperseded();
+  }
+
+  /**
+   * Throws 55000 if {@code input} would continue the range of another source, although one of its
+   * own ended at other offsets.
+   */
+  private static void checkOwnRanges(
+      List<DroppedSink> droppedSinks, DroppedSink predecessor, SourceInput input) {
+    if (predecessor.findInput(List.of(input)).isPresent()) {
+      return;
+    }
+    for (DroppedSink own : droppedSinks) {
+      if (awaitsSuccessor(own)
+          && own.findInput(List.of(input)).isPresent()
+          && (own.offsets().isPast(predecessor.offsets())
+              || predecessor.offsets().isPast(own.offsets()))) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "startup_mode 'resume' is ambiguous, because sink \"%s\" read source %s up to other offsets than those of sink \"%s\"; use the name of the former to continue it, or WITH (%s = true) to accept missing or repeated events"
+                .formatted(
+                    own.sinkName(),
+                    input.definition().name(),
+                    predecessor.sinkName(),
+                    StreamOptions.ALLOW_DUPLICATES));
+      }
+    }
   }
 
   /** The records are kept, because a later generation of a table can have their rows again. */

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metastore.stream.PlanDefect;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -149,6 +150,10 @@ final class StreamStatements {
       }
       case Statement.ResumeJob resume -> {
         StreamOutput output = getJob(resume.name());
+        if (!resume.isForced()) {
+          PlanDefect.checkAbsent(transaction, output);
+        }
+        PlanDefect.removeDefect(transaction, output.getId());
         if (output.isTableSink()) {
           history.resumeSink(output);
         }
@@ -216,6 +221,7 @@ final class StreamStatements {
           creator.replaceSink(previous, create, table, getTable(previous.errorTableId()));
       history.continueSink(previous, sink.spec().plan(), table, create.options());
       discardUncommittedFiles(previous);
+      PlanDefect.removeDefect(transaction, previous.getId());
       putOutput(sink);
     }
   }
@@ -313,7 +319,12 @@ final class StreamStatements {
     }
     StreamOutput output = transaction.get(StreamCatalog.OUTPUTS, target.getId()).orElseThrow();
     discardUncommittedFiles(output);
-
+    if (output.sinkName() != null && !isForced) {
+      PendingRows.checkAbsent(transaction.getSnapshot(), output);
+      if (!output.isTableSink()) {
+        staged.getPublicationWait().checkPublished(transaction.getSnapshot(), output);
+      }
+    }
     for (Keyspace<?> keyspace : List.of(StreamCatalog.STATE_FILES, StreamCatalog.RANGES)) {
       StreamCatalog.listState(transaction.getSnapshot(), keyspace, output.getId())
           .keySet()
@@ -345,6 +356,7 @@ final class StreamStatements {
     transaction.remove(StreamCatalog.WATERMARKS, StreamCatalog.buildEventTimeKey(output.getId()));
     StreamCatalog.removeSyncTimes(transaction, output.getId());
     transaction.remove(StreamCatalog.HIGHEST_CLOCKS, output.getId());
+    PlanDefect.removeDefect(transaction, output.getId());
     if (transaction.get(ErasureRequest.KEYSPACE, output.getId()).isPresent()) {
       transaction.remove(ErasureRequest.KEYSPACE, output.getId());
     }
@@ -359,22 +371,13 @@ final class StreamStatements {
     }
   }
 
-  /** Discards a dropped sink's earlier messages and its error rows only if {@code isForced}. */
+  /** Discards a dropped sink's error rows only if {@code isForced}. */
   private void releaseSink(StreamOutput sink, boolean isForced) {
     QualifiedName name = requireNonNull(sink.sinkName());
     boolean hasMessages = !Outbox.listBatches(transaction.getSnapshot(), sink.getId()).isEmpty();
     if (sink.isTableSink()) {
       history.stopSink(sink);
     } else {
-      if (!isForced) {
-        staged.getPublicationWait().checkPublished(transaction.getSnapshot(), sink);
-        if (hasMessages) {
-          staged.addNotice(
-              context,
-              "sink %s has committed messages since this statement started, which are discarded, so no sink can resume it; PAUSE JOB before a drop avoids that"
-                  .formatted(name));
-        }
-      }
       Outbox.removeBatches(transaction, sink.getId(), Long.MAX_VALUE);
       Outbox.removeProgress(transaction, sink.getId());
     }
@@ -382,7 +385,7 @@ final class StreamStatements {
     if (!sink.spec().plan().readsOnlyEvents()) {
       staged.addNotice(
           context,
-          "sink %s has state or reads a view, so no sink can resume it, and the rows that it has not written yet are discarded"
+          "sink %s has state or reads a view, so no sink can resume it"
               .formatted(name));
     }
     Relation errorTable = getTable(sink.errorTableId());

@@ -43,7 +43,7 @@ public final class Determinism {
                   .anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
           // The scan of a compacted partition extends to its end at that time.
           case TableScan scan ->
-              scan.source() instanceof ScanSource.Kafka(SourceDefinition source)
+              scan.source() instanceof ScanSource.Kafka(SourceDefinition source, _)
                   && !source.primaryKey().isEmpty();
           default -> hasVolatileCall(node);
         };

@@ -17,9 +17,9 @@ import java.util.Set;
  * would extend to the end that it finds.
  */
 public final class KeyedScanSharing {
-  private final Multiset<ScanSource> scannedSources = HashMultiset.create();
+  private final Multiset<SourceDefinition> scannedSources = HashMultiset.create();
   private final Set<Integer> usedIds = new HashSet<>();
-  private final Map<ScanSource, Integer> idsBySource = new HashMap<>();
+  private final Map<SourceDefinition, Integer> idsBySource = new HashMap<>();
 
   private KeyedScanSharing() {}
 
@@ -28,7 +28,7 @@ public final class KeyedScanSharing {
     KeyedScanSharing sharing = new KeyedScanSharing();
     sharing.countScans(plan);
     int nextId = sharing.usedIds.stream().reduce(0, Math::max) + 1;
-    for (Multiset.Entry<ScanSource> source : sharing.scannedSources.entrySet()) {
+    for (Multiset.Entry<SourceDefinition> source : sharing.scannedSources.entrySet()) {
       if (source.getCount() > 1) {
         sharing.idsBySource.put(source.getElement(), nextId++);
       }
@@ -38,9 +38,9 @@ public final class KeyedScanSharing {
 
   private void countScans(PlanNode node) {
     if (node instanceof TableScan scan
-        && scan.source() instanceof ScanSource.Kafka(SourceDefinition source)
+        && scan.source() instanceof ScanSource.Kafka(SourceDefinition source, _)
         && !source.primaryKey().isEmpty()) {
-      scannedSources.add(scan.source());
+      scannedSources.add(source);
     }
     if (!(node instanceof Materialize reference) || usedIds.add(reference.id())) {
       node.getInputs().forEach(this::countScans);
@@ -48,7 +48,7 @@ public final class KeyedScanSharing {
   }
 
   private PlanNode replaceScans(PlanNode node) {
-    Integer id = node instanceof TableScan scan ? idsBySource.get(scan.source()) : null;
+    Integer id = node instanceof TableScan scan && scan.source() instanceof ScanSource.Kafka kafka ? idsBySource.get(kafka.definition()) : null;
     return id == null
         ? node.mapInputs(this::replaceScans)
         : new Materialize(id, node, node.getOutputColumns());
