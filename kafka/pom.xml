@@ -18,6 +18,10 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
     <!-- Only ExpectedFailure is used, which needs no library besides JUnit. -->
     <dependency>
       <groupId>io.crossdock</groupId>

@@ -1,5 +1,9 @@
 package io.crossdock.formats;
 
+import tools.jackson.databind.node.DecimalNode;
+import tools.jackson.core.JsonToken;
+import java.math.RoundingMode;
+import java.math.MathContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -68,10 +72,16 @@ final class ColumnInference {
 
   /**
    * Integers with thousands separators are DOUBLE PRECISION, which admits a fraction after the
-   * sample, unless that type would round one of them.
+   * sample, unless that type would round one of them. If it would round a fraction, the column is
+   * NUMERIC.
    */
   static DataType inferColumnType(List<String> values) {
     DataType type = inferCommonType(values.stream());
+    if (type.equals(DataType.DOUBLE)
+        && values.stream().anyMatch(ColumnInference::isFractionRoundedByDouble)
+        && values.stream().noneMatch(NON_FINITE_NUMBERS::contains)) {
+      return DataType.NUMERIC;
+    }
     return type.equals(DataType.DOUBLE)
             && values.stream().anyMatch(ColumnInference::isIntegerRoundedByDouble)
             && inferCommonType(values.stream().map(ValueFormat::normalizeInteger))
@@ -93,6 +103,33 @@ final class ColumnInference {
     String digits = ValueFormat.normalizeInteger(value);
     return ValueFormat.isInteger(digits)
         && new BigDecimal(Double.parseDouble(digits)).compareTo(new BigDecimal(digits)) != 0;
+  }
+
+  /**
+   * A number is not rounded if it is the shortest spelling of its double, or that double to as many
+   * digits, as {@code %.17g} prints it.
+   */
+  static boolean isFractionRoundedByDouble(String value) {
+    if (value.length() <= DOUBLE_EXACT_DIGITS) {
+      return false;
+    }
+    String text = PLAIN_NUMBER.matcher(value).matches() ? value : ValueFormat.findPlainFraction(value);
+    return text != null && isPlainFractionRounded(text);
+  }
+
+  /** {@code text} has a decimal point or an exponent, and no thousands separator. */
+  static boolean isPlainFractionRounded(String text) {
+    double nearest = Double.parseDouble(text);
+    // The parser reports an overflow or underflow.
+    if (nearest == 0 || Double.isInfinite(nearest) || Double.toString(nearest).equals(text)) {
+      return false;
+    }
+    BigDecimal exact = new BigDecimal(text).stripTrailingZeros();
+    return BigDecimal.valueOf(nearest).compareTo(exact) != 0
+        && new BigDecimal(nearest)
+                .round(new MathContext(exact.precision(), RoundingMode.HALF_EVEN))
+                .compareTo(exact)
+            != 0;
   }
 
   /** Codes such as 007 and +4930123, and integers that no BIGINT holds, stay text. */
@@ -120,7 +157,7 @@ final class ColumnInference {
     }
     return switch (column.type().kind()) {
       case BOOLEAN -> inferType(value.strip()).equals(DataType.BOOLEAN);
-      case BIGINT, DOUBLE -> isNumberOfType(value.strip(), column.type());
+      case BIGINT, DOUBLE, NUMERIC -> isNumberOfType(value.strip(), column.type());
       case TEXT ->
           !sample.emptyColumnNames().contains(column.name())
               || inferType(value.strip()).equals(DataType.TEXT);
@@ -128,9 +165,11 @@ final class ColumnInference {
     };
   }
 
-  /** An integer that DOUBLE PRECISION would round is no number of that type. */
+  /** A value that DOUBLE PRECISION would round is no number of that type. */
   static boolean isNumberOfType(String value, DataType type) {
-    if (PLAIN_NUMBER.matcher(value).matches()) {
+    if (type.equals(DataType.DOUBLE) && isFractionRoundedByDouble(value)) {
+      return false;
+    } else if (PLAIN_NUMBER.matcher(value).matches()) {
       return true;
     }
     return inferType(value).isNumber()
@@ -180,7 +219,7 @@ final class ColumnInference {
     }
     for (List<DataType> widening :
         List.of(
-            List.of(DataType.BIGINT, DataType.DOUBLE),
+            List.of(DataType.BIGINT, DataType.DOUBLE, DataType.NUMERIC),
             List.of(DataType.DATE, DataType.TIMESTAMP, DataType.TIMESTAMPTZ))) {
       if (widening.contains(first) && widening.contains(second)) {
         return widening.get(Math.max(widening.indexOf(first), widening.indexOf(second)));
@@ -248,6 +287,9 @@ final class ColumnInference {
         if (parser.nextToken().isStructStart()) {
           parser.skipChildren();
           members.put(name, JsonRecords.MAPPER.createArrayNode());
+        } else if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
+            && isFractionRoundedByDouble(parser.getString())) {
+          members.put(name, DecimalNode.valueOf(parser.getDecimalValue()));
         } else {
           members.put(name, parser.readValueAsTree());
         }
@@ -275,6 +317,8 @@ final class ColumnInference {
     }
     if (value.isContainer()) {
       return DataType.JSON;
+    } else if (value.isBigDecimal()) {
+      return DataType.NUMERIC;
     }
     return value.isFloatingPointNumber() ? DataType.DOUBLE : inferType(value.asString());
   }

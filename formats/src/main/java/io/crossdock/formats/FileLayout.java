@@ -58,18 +58,16 @@ record FileLayout(
       throw createDelimiterError(input, ",", delimiter);
     }
     int columnCount = columns.isEmpty() ? findColumnCount(records) : columns.size();
-    if (format.header() == Header.FALSE) {
-      boolean declaresDelimiter =
-          !format.isCopy()
-              && input.getSample().lines().limit(1).anyMatch(("sep=" + delimiter)::equals);
-      int lastSkippedLine = declaresDelimiter ? 1 : 0;
-      return new FileLayout(
-          delimiter,
-          ignoresSpaces,
-          columnCount,
-          null,
-          lastSkippedLine,
-          listRecordsAfter(records, lastSkippedLine));
+    boolean declaresDelimiter =
+        !format.isCopy()
+            && input.getSample().lines().limit(1).anyMatch(("sep=" + delimiter)::equals);
+    int lastSkippedLine = declaresDelimiter ? 1 : 0;
+    List<TextRecord> rows = listRecordsAfter(records, lastSkippedLine);
+    if (format.header() == Header.FALSE
+        || (format.header() == Header.AUTO
+            && !rows.isEmpty()
+            && HeaderDetector.startsWithData(rows, columnCount, columns))) {
+      return new FileLayout(delimiter, ignoresSpaces, columnCount, null, lastSkippedLine, rows);
     } else if (records.isEmpty()) {
       if (format.header() != Header.TRUE && !input.isSampleComplete()) {
         throw input.createError(
@@ -248,11 +246,6 @@ record FileLayout(
           header.line(),
           "the header has the columns %s, but %s are expected; columns are read by position"
               .formatted(actual, names));
-    } else if (format.header() == Header.AUTO && header.hasDataValue()) {
-      throw input.createError(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          header.line(),
-          "the header contains a number or a date, so it may be data; set the option header to true or false");
     }
   }
 

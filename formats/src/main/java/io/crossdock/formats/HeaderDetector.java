@@ -1,5 +1,10 @@
 package io.crossdock.formats;
 
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.DataType;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -8,21 +13,21 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 
 /**
- * Decides {@code header auto}. The first row is a header if it has a name where the column's type
- * excludes text, and one of the names of any declared columns. The wording and letter case of text
- * never indicate a header.
+ * Decides {@code header auto} by the types of the columns, or by the names of declared ones. See
+ * journal/csv-headers.md.
  */
 final class HeaderDetector {
-  private static final Pattern NAME_START = Pattern.compile("[\\p{L}_]");
+  private static final Pattern NAME = Pattern.compile("(?s)(?!\\d).*[\\p{L}_].*");
 
   /** Stands for NULL in a column of any type, so it is no evidence of a header. */
   private static final Pattern NULL_MARKER =
-      Pattern.compile("(?i)n[/.]?a\\.?|null|none|nil|unknown|missing");
+      Pattern.compile("(?i)#?n[/.]?a\\.?|\\\\n|null|none|nil|unknown|missing");
 
   private HeaderDetector() {}
 
   /**
-   * Returns false if the header of {@code layout} can be a row of data.
+   * Returns true if the header of {@code layout} has the declared names, or text above a column of
+   * numbers, dates or Booleans.
    *
    * @param columns the declared columns; if empty, the sample's values supply the types
    */
@@ -32,22 +37,70 @@ final class HeaderDetector {
       return false;
     } else if (!columns.isEmpty() && header.getNames().equals(TextRecord.listNames(columns))) {
       return true;
-    } else if (!columns.isEmpty() && !header.sharesName(TextRecord.listNames(columns))) {
+    }
+    return IntStream.range(0, layout.columnCount())
+        .anyMatch(index -> {
+          String field = getField(header, index);
+          return canBeName(field)
+              && (columns.isEmpty()
+                  ? hasOnlyTypedValues(layout.listSampleValues(index))
+                  : !PostgresReading.isValidValue(field, columns.get(index).type()));
+        });
+  }
+
+  /**
+   * Returns true if the first of {@code records} has the types of its columns, and a value in one
+   * that is not text.
+   */
+  static boolean startsWithData(List<TextRecord> records, int columnCount, List<TableColumn> columns) {
+    TextRecord first = records.getFirst();
+    List<TextRecord> rows = records.subList(1, records.size());
+    if (!first.hasColumnCount(columnCount)
+        || (!columns.isEmpty() && first.getNames().equals(TextRecord.listNames(columns)))
+        || hasUnnamedIndex(first, rows)) {
       return false;
     }
-    boolean hasTypeMismatch = false;
-    for (int index = 0; index < layout.columnCount(); index++) {
-      String field = Objects.requireNonNullElse(header.findField(index), "").strip();
-      if (!AmbiguousColumns.isPlainText(field)) {
-        return false;
-      } else if (canBeName(field)) {
-        hasTypeMismatch |=
-            columns.isEmpty()
-                ? hasOnlyTypedValues(layout.listSampleValues(index))
-                : !PostgresReading.isValidValue(field, columns.get(index).type());
+    boolean hasTypedValue = false;
+    for (int index = 0; index < columnCount; index++) {
+      String field = getField(first, index);
+      if (field.isEmpty()) {
+        continue;
+      } else if (!columns.isEmpty()) {
+        DataType type = columns.get(index).type();
+        if (!TitleRows.isValidValue(field, type)) {
+          return false;
+        }
+        hasTypedValue |= type.kind() != TypeKind.TEXT && type.kind() != TypeKind.BYTEA;
+        continue;
+      }
+      List<String> values = TextRecord.listValues(rows, index);
+      if (hasOnlyTypedValues(values) || (rows.isEmpty() && !AmbiguousColumns.isPlainText(field))) {
+        if (!hasTypeOf(field, values)) {
+          return false;
+        }
+        hasTypedValue = true;
       }
     }
-    return hasTypeMismatch;
+    return hasTypedValue;
+  }
+
+  /** pandas leaves the name of its row index empty, and can name the other columns by numbers. */
+  private static boolean hasUnnamedIndex(TextRecord first, List<TextRecord> rows) {
+    return getField(first, 0).isEmpty() && !rows.isEmpty() && getField(rows.getFirst(), 0).equals("0");
+  }
+
+  /** Codes such as 007 count as numbers, although their column is text. */
+  private static boolean hasTypeOf(String field, List<String> values) {
+    return Stream.<Predicate<String>>of(
+            value ->
+                ValueFormat.isNumber(value) || ColumnInference.inferType(value).isNumber(),
+            ValueFormat::isDate,
+            value -> ColumnInference.inferType(value).equals(DataType.BOOLEAN))
+        .anyMatch(isOfType -> isOfType.test(field) && values.stream().allMatch(isOfType));
+  }
+
+  private static String getField(TextRecord record, int index) {
+    return Objects.requireNonNullElse(record.findField(index), "").strip();
   }
 
   static QueryException createError(TextInput input, TextRecord header) {
@@ -62,8 +115,9 @@ final class HeaderDetector {
     return !values.isEmpty() && values.stream().noneMatch(AmbiguousColumns::isPlainText);
   }
 
-  static boolean canBeName(String field) {
-    return NAME_START.matcher(field).lookingAt()
+  private static boolean canBeName(String field) {
+    return NAME.matcher(field).matches()
+        && AmbiguousColumns.isPlainText(field)
         && !NULL_MARKER.matcher(field).matches()
         && !AmbiguousColumns.isFormattedNumber(field);
   }

@@ -1,6 +1,5 @@
 package io.crossdock.formats;
 
-import io.crossdock.plan.HeaderEvidence;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.DateOrder;
 import io.crossdock.plan.TextFormat.Header;
@@ -34,7 +33,8 @@ public final class InputSampler {
   /** Not null while the header can be data in every sampled file. */
   private @Nullable QueryException headerFailure;
 
-  private @Nullable HeaderEvidence headerEvidence;
+  /** Null until a file shows whether the inferred columns have a header. */
+  private @Nullable Boolean hasHeader;
 
   /** {@code declaredColumns} is empty if the columns are to be inferred. */
   public InputSampler(TextFormat format, List<TableColumn> declaredColumns) {
@@ -91,20 +91,14 @@ public final class InputSampler {
   /** All files must have the same header, so the types of any one of them can confirm it. */
   private void examineHeader(TextInput input, FileLayout layout) {
     TextRecord header = layout.header();
-    if (format.header() != Header.AUTO
-        || header == null
-        || header.countValues() == 0
-        || headerEvidence != null) {
+    if (format.header() != Header.AUTO || hasHeader != null) {
       return;
-    } else if (HeaderDetector.hasHeader(layout, List.of())) {
-      headerEvidence = HeaderWording.findEvidence(layout, header);
+    } else if (header == null || HeaderDetector.hasHeader(layout, List.of())) {
+      hasHeader = header != null;
+      headerFailure = null;
+    } else if (header.countValues() > 0) {
+      headerFailure = HeaderDetector.createError(input, header);
     }
-    headerFailure = headerEvidence == null ? HeaderDetector.createError(input, header) : null;
-  }
-
-  /** Returns null unless the inferred names are those of a detected header. */
-  public @Nullable HeaderEvidence findHeaderEvidence() {
-    return headerEvidence;
   }
 
   /** Call this after the last file. Throws 22P04 if the inferred names can be a row of data. */
@@ -152,9 +146,10 @@ public final class InputSampler {
       return format;
     }
     boolean hasInferredColumns = !inferredTypes.isEmpty();
-    boolean hasNames = format.header() != Header.FALSE || format.kind() == TextFormat.Kind.JSON;
+    Header header = Boolean.FALSE.equals(hasHeader) ? Header.FALSE : format.header();
+    boolean hasNames = header != Header.FALSE || format.kind() == TextFormat.Kind.JSON;
     return format.withSample(
-        hasInferredColumns && hasNames ? Header.MATCH : format.header(),
+        hasInferredColumns && hasNames ? Header.MATCH : header,
         new TextFormat.Sample(
             hasInferredColumns, listEmptyColumnNames(), decimalSeparator, dateOrder));
   }

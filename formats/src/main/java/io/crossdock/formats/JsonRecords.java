@@ -1,5 +1,6 @@
 package io.crossdock.formats;
 
+import java.util.BitSet;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.BytesVector;
@@ -43,8 +44,13 @@ public final class JsonRecords {
 
   private long scannedLineCount;
   private long line = 1;
-  private boolean hasColumnKey;
-  private @Nullable String firstKey;
+  private final List<String> columnNames;
+
+  /** The indexes of the columns whose key an object has had. */
+  private final BitSet foundColumns = new BitSet();
+
+  private boolean hasUnknownKey;
+  private @Nullable String firstUnknownKey;
   private Consumer<String> keyListener = _ -> {};
 
   /** Creates a reader of a sample, which does not compare the objects with {@code columns}. */
@@ -77,6 +83,7 @@ public final class JsonRecords {
         column -> typesByName.putIfAbsent(column.name().toLowerCase(Locale.ROOT), column.type()));
     this.input = input;
     this.columns = columns;
+    columnNames = columns.stream().map(column -> column.name().toLowerCase(Locale.ROOT)).distinct().toList();
     parser = MAPPER.createParser(input);
   }
 
@@ -101,7 +108,8 @@ public final class JsonRecords {
         objects.appendBytes(data, start, end - 1 - start);
         input.skipToLine(end);
         line = ++scannedLineCount;
-        hasColumnKey = true;
+        foundColumns.or(scanner.getPresentColumns());
+        hasUnknownKey |= scanner.hasUnknownKey();
         return true;
       }
       scanner = null;
@@ -146,24 +154,47 @@ public final class JsonRecords {
     }
   }
 
-  /** At the end of the first part, fails if the file has keys, but none that names a column. */
-  public void checkColumnKeyFound() throws IOException {
-    if (hasColumnKey || !input.hasFileStart()) {
+  /**
+   * At the end of a part, fails if the file has an unknown key, and no object has the key of some
+   * column. That key is probably misspelt, and the column would be NULL.
+   */
+  public void checkColumnKeys() throws IOException {
+    if (!hasUnknownKey || hasAllColumns()) {
       return;
-    } else if (!input.hasFileEnd()) {
-      input.selectRange(0, input.getFileSize());
-      JsonRecords wholeFile = new JsonRecords(input, columns);
-      while (!wholeFile.hasColumnKey && wholeFile.readObject() != null) {
-        // Reading an object records its keys.
+    }
+    input.selectRange(0, input.getFileSize());
+    JsonRecords wholeFile = new JsonRecords(input, columns);
+    long unknownKeyLine = 1;
+    while (!wholeFile.hasAllColumns()) {
+      boolean hadUnknownKey = wholeFile.hasUnknownKey;
+      if (wholeFile.readObject() == null) {
+        throw input.createError(
+            SqlState.BAD_COPY_FILE_FORMAT, unknownKeyLine, wholeFile.describeMissingKey());
       }
-      wholeFile.checkColumnKeyFound();
-      input.selectRange(input.getFileSize(), input.getFileSize());
-    } else if (firstKey != null) {
-      throw input.createError(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          line,
-          "no key of the file, such as \"%s\", names a column; remove any object that encloses the rows, or set the option empty_rows to 'keep' for rows of NULLs"
-              .formatted(firstKey));
+      unknownKeyLine = hadUnknownKey ? unknownKeyLine : wholeFile.line;
+    }
+    input.selectRange(input.getFileSize(), input.getFileSize());
+  }
+
+  private boolean hasAllColumns() {
+    return foundColumns.cardinality() == columnNames.size();
+  }
+
+  private String describeMissingKey() {
+    return foundColumns.isEmpty()
+        ? "no key of the file, such as \"%s\", names a column; remove any object that encloses the rows, or set the option empty_rows to 'keep' for rows of NULLs"
+            .formatted(firstUnknownKey)
+        : "the key \"%s\" names no column, and no object has the column \"%s\"; correct the key, or give COPY a column list without that column"
+            .formatted(firstUnknownKey, columnNames.get(foundColumns.nextClearBit(0)));
+  }
+
+  private void recordKey(String key) {
+    String name = key.toLowerCase(Locale.ROOT);
+    if (!typesByName.containsKey(name)) {
+      hasUnknownKey = true;
+      firstUnknownKey = firstUnknownKey == null ? key : firstUnknownKey;
+    } else if (!hasAllColumns()) {
+      foundColumns.set(columnNames.indexOf(name));
     }
   }
 
@@ -175,9 +206,7 @@ public final class JsonRecords {
       if (token == JsonToken.PROPERTY_NAME
           && generator.streamWriteContext().getNestingDepth() == 1) {
         keyListener.accept(parser.currentName());
-        firstKey = firstKey == null ? parser.currentName() : firstKey;
-        hasColumnKey =
-            hasColumnKey || typesByName.containsKey(parser.currentName().toLowerCase(Locale.ROOT));
+        recordKey(parser.currentName());
       }
       if (hasInferredColumns
           && generator.streamWriteContext().getNestingDepth() == 1
@@ -223,9 +252,11 @@ public final class JsonRecords {
     JsonToken token = parser.currentToken();
     return switch (type.kind()) {
       case BOOLEAN -> token.isBoolean();
-      case BIGINT, DOUBLE ->
+      case BIGINT, DOUBLE, NUMERIC ->
           token == JsonToken.VALUE_NUMBER_FLOAT
-              || (token.isNumeric() && ColumnInference.isNumberOfType(parser.getString(), type));
+              ? !(type.equals(DataType.DOUBLE)
+                  && ColumnInference.isFractionRoundedByDouble(parser.getString()))
+              : (token.isNumeric() && ColumnInference.isNumberOfType(parser.getString(), type));
       case TEXT ->
           !emptyColumnNames.contains(name)
               || (token == JsonToken.VALUE_STRING

@@ -37,6 +37,7 @@ final class PlainObjectScanner {
   private final Key[] keys = new Key[PREDICTED_KEY_COUNT];
 
   private final BitSet presentColumns = new BitSet();
+  private boolean hasUnknownKey;
 
   PlainObjectScanner(
       List<TableColumn> columns, boolean hasInferredColumns, List<String> emptyColumnNames) {
@@ -75,6 +76,16 @@ final class PlainObjectScanner {
     return presentColumns.isEmpty() ? NO_MATCH : next + 1;
   }
 
+  /** Returns the indexes of the columns that the last accepted object has. */
+  BitSet getPresentColumns() {
+    return presentColumns;
+  }
+
+  /** Returns whether any scanned key names no column. */
+  boolean hasUnknownKey() {
+    return hasUnknownKey;
+  }
+
   /** Returns the first control character or escaped NUL. */
   private static int findLineEnd(byte[] data, int start) {
     int position = start;
@@ -108,6 +119,7 @@ final class PlainObjectScanner {
     scanner.skipValue();
     int end = scanner.getPosition();
     if (key.columnIndex() < 0) {
+      hasUnknownKey = true;
       return !hasInferredColumns;
     } else if (presentColumns.get(key.columnIndex())) {
       return false;
@@ -140,7 +152,7 @@ final class PlainObjectScanner {
     byte first = data[start];
     return switch (type.kind()) {
       case BOOLEAN -> first == 't' || first == 'f';
-      case BIGINT, DOUBLE ->
+      case BIGINT, DOUBLE, NUMERIC ->
           (first == '-' || (first >= '0' && first <= '9'))
               && (end - start <= MAX_PLAIN_NUMBER_LENGTH
                   || ColumnInference.isNumberOfType(

@@ -83,7 +83,11 @@ final class PlainValueParser {
         || (acceptsPoint
             && data[integerEnd] == '.'
             && integerEnd + 1 < end
-            && skipDigits(data, integerEnd + 1, end) == end);
+            && skipDigits(data, integerEnd + 1, end) == end
+            && !(isInferred
+                && kind == TypeKind.DOUBLE
+                && end - first > MAX_DOUBLE_INTEGER_DIGITS + 1
+                && ColumnInference.isPlainFractionRounded(new String(data, start, length, UTF_8))));
   }
 
   private static int skipDigits(byte[] data, int start, int end) {

@@ -77,7 +77,7 @@ final class TitleRows {
     return type.kind() == TypeKind.TEXT || type.kind() == TypeKind.UNKNOWN;
   }
 
-  private static boolean isValidValue(String field, DataType type) {
+  static boolean isValidValue(String field, DataType type) {
     return isText(type)
         || PostgresReading.isValidValue(field, type)
         || (type.isNumber() && ValueFormat.isNumber(field.strip()))

@@ -133,6 +133,15 @@ final class ValueFormat {
     return isMatch(GROUPED_INTEGER, number) ? SIGN_OR_DIGIT.retainFrom(number) : number;
   }
 
+  /** Returns a number that is no integer with a decimal point and no thousands separator. */
+  static @Nullable String findPlainFraction(String value) {
+    if (!isNumber(value) || isInteger(normalizeInteger(value))) {
+      return null;
+    }
+    char decimal = isMatch(POINT_NUMBER, value) ? '.' : ',';
+    return SIGN_OR_DIGIT.or(CharMatcher.anyOf("eE" + decimal)).retainFrom(value).replace(',', '.');
+  }
+
   static boolean isDate(String text) {
     String value = DateFormat.normalizeSpaces(text);
     if (isMatch(DateFormat.YEAR_LAST_DATE, value)) {

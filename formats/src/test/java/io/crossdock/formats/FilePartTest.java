@@ -274,7 +274,7 @@ class FilePartTest {
                     new JsonRecords(
                         input, part, List.of(TableColumn.of("a", DataType.TEXT)), format);
                 List<?> rows = readObjects(records);
-                records.checkColumnKeyFound();
+                records.checkColumnKeys();
                 return rows;
               });
       assertThat(expected.errors()).isEmpty();

@@ -176,7 +176,8 @@ public final class MasterServer implements AutoCloseable {
         new CommitClock(
             InstantSource.system(),
             Ticker.systemTicker(),
-            () -> clockQuorum.selectEstimates(workers.estimateWorkerClocks()));
+            () -> clockQuorum.selectEstimates(workers.estimateWorkerClocks()),
+ period -> period.startLogging(log));
     TableStore tableStore =
         TableMetadataBroadcast.createTableStore(
             blobStore,

@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
@@ -98,6 +99,29 @@ class OnlineBackupTest {
             restoreCluster("earlier", listFiles("backup", "\\.backup").getFirst(), 1);
         Session session = cluster.openSession("master-1")) {
       assertThat(runSql(session, TOTALS)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void refusesToOmitAddedFilesUnlessAnOptionAcceptsThat() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      Path file = directory.resolve("added.parquet");
+      runSql(session, "COPY (SELECT 7 AS id) TO '%s' (FORMAT parquet)".formatted(file));
+      runSql(session, "CREATE TABLE added (id int); CREATE TABLE own AS SELECT 1 AS id");
+      runSql(session, "CALL system.add_files('added', '%s')".formatted(file));
+      assertThatThrownBy(() -> writeBackup(session))
+          .hasMessageContainingAll("[public.added]", "external_files");
+      runSql(session, formatBackup() + " WITH (external_files = 'omit')");
+
+      runSql(session, "CALL system.rewrite_data_files('added', true)");
+      runSql(session, "CALL system.expire_snapshots('added')");
+      writeBackup(session);
+      Files.delete(file);
+    }
+    try (InProcessCluster cluster = restoreCluster("restored", directory.resolve("backup"), 1);
+        Session session = cluster.openSession("master-1")) {
+      assertThat(runSql(session, "TABLE added")).containsExactly("7");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.plan;
 
+import io.crossdock.vector.text.TimeZones;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The options of a source that decide how its dates and timestamps are read.
  *
  * @param zone the zone of a TIMESTAMPTZ that has no offset
+ * @param numericZone the zone in which the numbers of {@link #hasLocalNumbers} columns count
  * @param unitsByOptionName has {@code timestamp_unit} for the source, and names such as {@code
  *     timestamp_unit.column.field} for columns and the fields of rows
  * @param checksUnits whether a timestamp near the epoch with an inherited unit is invalid.
@@ -32,11 +34,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record EventFormat(
     ZoneId zone,
+    ZoneId numericZone,
     TextFormat.@Nullable DateOrder dateOrder,
     Map<String, EpochUnit> unitsByOptionName,
     boolean checksUnits) {
   public static final String DATE_ORDER = "date_order";
   public static final String TIMESTAMP_UNIT = "timestamp_unit";
+  public static final String NUMERIC_TIME_ZONE = "numeric_time_zone";
 
   /** An internal option. A stored source can lack it; see {@link #checksUnits}. */
   private static final String UNIT_CHECK = "timestamp_unit_check";
@@ -150,8 +154,12 @@ public record EventFormat(
 
   /** Validates and reads the options of a source. */
   public static EventFormat parseOptions(Map<String, String> options) {
+    ZoneId zone = options.containsKey(TIME_ZONE) ? ZoneId.of(options.get(TIME_ZONE)) : ZoneOffset.UTC;
     return new EventFormat(
-        options.containsKey(TIME_ZONE) ? ZoneId.of(options.get(TIME_ZONE)) : ZoneOffset.UTC,
+        zone,
+        options.containsKey(NUMERIC_TIME_ZONE)
+            ? TimeZones.parseZone(options.get(NUMERIC_TIME_ZONE)).normalized()
+            : zone,
         options.containsKey(DATE_ORDER)
             ? TextFormat.parseChoice(options, DATE_ORDER, TextFormat.DateOrder.DMY)
             : null,
@@ -218,6 +226,18 @@ public record EventFormat(
     return names;
   }
 
+  /**
+   * Returns whether a number in {@code column} of a Debezium row without a schema can be a time
+   * without a zone. Debezium writes only those as numbers, and never in seconds.
+   */
+  public boolean hasLocalNumbers(DataType.Field column) {
+    DataType type = column.type();
+    EpochUnit unit = resolveUnit(column).epochUnit();
+    return (type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind() == TypeKind.TIMESTAMPTZ
+        && unit != null
+        && unit != EpochUnit.SECONDS;
+  }
+
   /** A field without an option inherits the unit of its row, and a column that of the source. */
   public ColumnUnit resolveUnit(DataType.Field column) {
     return resolveUnit(column, TIMESTAMP_UNIT, unitsByOptionName.get(TIMESTAMP_UNIT));
@@ -238,7 +258,7 @@ public record EventFormat(
             .toList());
   }
 
-  private static boolean isUnitOption(String name) {
+  public static boolean isUnitOption(String name) {
     return name.equals(TIMESTAMP_UNIT) || name.startsWith(TIMESTAMP_UNIT + ".");
   }
 

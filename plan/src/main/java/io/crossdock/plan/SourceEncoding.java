@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param binaryMode how Debezium writes bytes as a string; null if the source does not declare it
  * @param skipsUnsupportedChanges whether a change that cannot be applied is only an invalid event
  * @param skipsInvalidEvents whether a query omits an invalid event instead of failing
+ * @param estimatesTombstoneOrder whether a tombstone whose order is unknown gets an estimated time
  */
 public record SourceEncoding(
     Envelope envelope,
@@ -24,7 +25,8 @@ public record SourceEncoding(
     boolean hasTextDecimals,
     @Nullable BinaryMode binaryMode,
     boolean skipsUnsupportedChanges,
- boolean skipsInvalidEvents) {
+ boolean skipsInvalidEvents,
+ boolean estimatesTombstoneOrder) {
   public static final String FORMAT = "format";
   public static final String ENVELOPE = "envelope";
   public static final String REGISTRY_URL = "schema_registry_url";
@@ -34,6 +36,7 @@ public record SourceEncoding(
   public static final String BINARY_HANDLING_MODE = "binary_handling_mode";
   public static final String ON_UNSUPPORTED_CHANGE = "on_unsupported_change";
   public static final String ON_INVALID_EVENT = "on_invalid_event";
+  public static final String TOMBSTONE_ORDER = "tombstone_order";
   public static final Set<String> OPTION_NAMES =
       Set.of(
           FORMAT,
@@ -44,7 +47,8 @@ public record SourceEncoding(
           DECIMAL_HANDLING_MODE,
           BINARY_HANDLING_MODE,
           ON_UNSUPPORTED_CHANGE,
- ON_INVALID_EVENT);
+ ON_INVALID_EVENT,
+ TOMBSTONE_ORDER);
 
   /** What a record's value is. */
   public enum Envelope {
@@ -69,6 +73,11 @@ public record SourceEncoding(
     BASE64,
     HEX
   }
+
+  private enum TombstoneOrder {
+ EXACT,
+ ESTIMATED
+ }
 
   private enum FailureAction {
     FAIL,
@@ -102,7 +111,8 @@ public record SourceEncoding(
             : null,
         TextFormat.parseChoice(options, ON_UNSUPPORTED_CHANGE, FailureAction.FAIL)
             == FailureAction.SKIP,
-        TextFormat.parseChoice(options, ON_INVALID_EVENT, FailureAction.FAIL) == FailureAction.SKIP);
+        TextFormat.parseChoice(options, ON_INVALID_EVENT, FailureAction.FAIL) == FailureAction.SKIP,
+        TextFormat.parseChoice(options, TOMBSTONE_ORDER, TombstoneOrder.EXACT) == TombstoneOrder.ESTIMATED);
   }
 
   /** The error does not quote {@code url}, which can contain a password. */

@@ -1,5 +1,7 @@
 package io.crossdock.plan;
 
+import java.util.Objects;
+import java.util.Map;
 import io.crossdock.plan.table.FileSplit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ public sealed interface Split {
    *     planned one
    * @param expectedRowCount the rows that an earlier scan of the statement has decoded from the
    *     range. If it is not null, the scan does not extend the range, and fails with another count
+   * @param schemaFingerprints of the registry's schemas that the source has read before, by id
    */
   record Kafka(
       @Nullable String topicId,
@@ -23,26 +26,36 @@ public sealed interface Split {
       long startOffset,
       long endOffset,
       @Nullable Integer leaderEpoch,
-      @Nullable Long expectedRowCount)
+      @Nullable Long expectedRowCount,
+      Map<Integer, Long> schemaFingerprints)
       implements Split {
+    public Kafka {
+      // A stored plan can lack this component.
+      schemaFingerprints = Objects.requireNonNullElse(schemaFingerprints, Map.of());
+    }
+
     public Kafka(
         @Nullable String topicId,
         int partitionId,
         long startOffset,
         long endOffset,
         @Nullable Integer leaderEpoch) {
-      this(topicId, partitionId, startOffset, endOffset, leaderEpoch, null);
+      this(topicId, partitionId, startOffset, endOffset, leaderEpoch, null, Map.of());
     }
 
     /** Returns the range up to {@code newEndOffset}, from which a scan has decoded these rows. */
     public Kafka withExpectedRows(long newEndOffset, long rowCount) {
       // The records after the planned range can have any later leader epoch.
       Integer epoch = newEndOffset > endOffset ? null : leaderEpoch;
-      return new Kafka(topicId, partitionId, startOffset, newEndOffset, epoch, rowCount);
+      return new Kafka(topicId, partitionId, startOffset, newEndOffset, epoch, rowCount, schemaFingerprints);
     }
 
     public Kafka withRange(long newStartOffset, long newEndOffset) {
-      return new Kafka(topicId, partitionId, newStartOffset, newEndOffset, leaderEpoch);
+      return new Kafka(topicId, partitionId, newStartOffset, newEndOffset, leaderEpoch, null, schemaFingerprints);
+    }
+
+    public Kafka withSchemaFingerprints(Map<Integer, Long> fingerprints) {
+      return new Kafka(topicId, partitionId, startOffset, endOffset, leaderEpoch, expectedRowCount, fingerprints);
     }
   }
 

@@ -49,7 +49,7 @@ public record TextFormat(
   }
 
   /**
-   * AUTO is TRUE, but fails if the header can be data. MATCH requires the columns' names, and for
+   * AUTO decides by the types of the first row, and fails if it cannot. MATCH requires the columns' names, and for
    * JSON a column for every key.
    */
   public enum Header {

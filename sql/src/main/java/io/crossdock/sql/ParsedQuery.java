@@ -8,10 +8,9 @@ import java.util.stream.Stream;
  * result. Validation modifies a syntax tree, so {@code SqlPlanner} builds a new one for each plan.
  *
  * @param isTableName true if {@code sql} is only the name of a relation, which the query reads
- * @param hidesColumnNames true if the statement outputs the rows without their column names
  */
 public record ParsedQuery(
-    String sql, boolean isTableName, List<Operation> operations, boolean hidesColumnNames) {
+    String sql, boolean isTableName, List<Operation> operations) {
   /** A step that the syntax tree has in addition to the text. */
   public sealed interface Operation {}
 
@@ -34,20 +33,11 @@ public record ParsedQuery(
     this(sql, false, List.of());
   }
 
-  public ParsedQuery(String sql, boolean isTableName, List<Operation> operations) {
-    this(sql, isTableName, operations, false);
-  }
-
-  public ParsedQuery hideColumnNames() {
-    return new ParsedQuery(sql, isTableName, operations, true);
-  }
-
   public ParsedQuery addOperation(Operation operation) {
     return new ParsedQuery(
         sql,
         isTableName,
-        Stream.concat(operations.stream(), Stream.of(operation)).toList(),
-        hidesColumnNames);
+        Stream.concat(operations.stream(), Stream.of(operation)).toList());
   }
 
   public ParsedQuery renameColumns(List<String> names) {

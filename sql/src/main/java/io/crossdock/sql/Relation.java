@@ -1,6 +1,5 @@
 package io.crossdock.sql;
 
-import io.crossdock.plan.HeaderEvidence;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
@@ -10,17 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a name in a FROM clause refers to. */
 public sealed interface Relation {
-  /**
-   * A table, materialized view, source or set of files.
-   *
-   * @param headerEvidence null unless the column names are those of a detected header
-   */
-  record Scan(ScanSource source, List<TableColumn> columns, @Nullable HeaderEvidence headerEvidence)
-      implements Relation {
-    public Scan(ScanSource source, List<TableColumn> columns) {
-      this(source, columns, null);
-    }
-  }
+  /** A table, materialized view, source or set of files. */
+  record Scan(ScanSource source, List<TableColumn> columns) implements Relation {}
 
   /**
    * A view, and the resolver of its names.

@@ -1,5 +1,6 @@
 package io.crossdock.streaming;
 
+import io.crossdock.streaming.offset.SchemaRecorder;
 import com.google.common.base.Ticker;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataView;
@@ -76,6 +77,7 @@ public final class StreamManager implements StreamService {
   private final StreamSystemTables systemTables;
   private final GroupOffsetPublisher publisher;
   private final RestartThrottle restartThrottle;
+  private final SchemaRecorder schemaRecorder;
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -93,12 +95,14 @@ public final class StreamManager implements StreamService {
 
   private StreamManager(MasterContext context) {
     this.context = context;
-    adminClients = new AdminClients(new SecretCipher(context.config().nodeSecret()));
+    SecretCipher cipher = new SecretCipher(context.config().nodeSecret());
+    adminClients = new AdminClients(cipher);
     topics = new TopicInspector(adminClients, KAFKA_ATTEMPT_COUNT);
     periodicInspector = new TopicInspector(adminClients, 1);
     systemTables =
         new StreamSystemTables(
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
+    schemaRecorder = new SchemaRecorder(context.log(), periodicInspector, cipher);
     publisher = new GroupOffsetPublisher(periodicInspector);
     restartThrottle = new RestartThrottle(context.log(), Ticker.systemTicker());
     tables =
@@ -151,6 +155,11 @@ public final class StreamManager implements StreamService {
   }
 
   @Override
+  public SchemaRecorder getSchemaRecorder() {
+    return schemaRecorder;
+  }
+
+  @Override
   public RestartThrottle getRestartThrottle() {
     return restartThrottle;
   }
@@ -166,7 +175,10 @@ public final class StreamManager implements StreamService {
   @Override
   public List<Split> planSourceSplits(SourceDefinition source) {
     List<Split> splits = new ArrayList<>();
-    List<Split.Kafka> partitions = StartupOffsets.readQueryRanges(source, topics);
+    List<Split.Kafka> ranges = StartupOffsets.readQueryRanges(source, topics);
+    Map<Integer, Long> fingerprints =
+        ranges.isEmpty() ? Map.of() : schemaRecorder.getFingerprints(source, ranges.getFirst().topicId());
+    List<Split.Kafka> partitions = ranges.stream().map(range -> range.withSchemaFingerprints(fingerprints)).toList();
     if (!source.primaryKey().isEmpty()) {
       // The scan of a compacted range continues to the end of its partition.
       return partitions.stream()

@@ -99,7 +99,7 @@ public final class StreamFixture implements AutoCloseable {
     executeSql(
         """
         CREATE SOURCE %s (ts TIMESTAMP, %s, WATERMARK FOR ts AS ts - INTERVAL '5' SECOND)
-        WITH (connector = 'kafka', bootstrap_servers = '%s', topic = '%s', format = 'json', checkpoint_interval = '300 milliseconds')\
+        WITH (connector = 'kafka', bootstrap_servers = '%s', topic = '%s', format = 'json', checkpoint_interval = '300 milliseconds', on_invalid_event = 'skip')\
         """
             .formatted(topic, columns, cluster.getBootstrapServers(), topic));
   }
@@ -108,7 +108,7 @@ public final class StreamFixture implements AutoCloseable {
    * Returns the statement for a source without a watermark. Each option is {@code name = value}.
    */
   public String formatCreateSource(String name, String topic, String columns, String... options) {
-    return "CREATE SOURCE %s (%s) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = '%s', checkpoint_interval = '300 milliseconds'%s)"
+    return "CREATE SOURCE %s (%s) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = '%s', checkpoint_interval = '300 milliseconds', on_invalid_event = 'skip'%s)"
         .formatted(
             name,
             columns,

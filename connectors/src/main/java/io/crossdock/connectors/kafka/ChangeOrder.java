@@ -1,5 +1,8 @@
 package io.crossdock.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+import io.crossdock.plan.SourceEncoding;
+import io.crossdock.connectors.schema.UnsupportedChangeException;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
@@ -46,6 +49,7 @@ final class ChangeOrder {
   private final long[] logPositions = new long[RowBatch.MAX_ROW_COUNT];
   private final BitSet unpairedTombstones = new BitSet();
   private final Map<Integer, Deletion> lastDeletionsByPartition = new HashMap<>();
+  private final Map<Integer, Long> firstOffsetsByPartition = new HashMap<>();
 
   ChangeOrder(SourceDefinition source) {
     hasOriginColumns = source.hasOriginColumns();
@@ -53,6 +57,9 @@ final class ChangeOrder {
 
   /** Orders a record by its timestamp, unless one of the other read methods follows. */
   void readRecord(RecordChunk chunk, int recordIndex) {
+    if (recordIndex == 0) {
+      firstOffsetsByPartition.merge(chunk.getPartitionId(), chunk.getOffset(0), Math::min);
+    }
     timesMillis[recordIndex] =
         MetadataColumn.hasTimestamp(chunk, recordIndex)
             ? chunk.getTimestampMillis(recordIndex)
@@ -106,7 +113,11 @@ final class ChangeOrder {
     }
   }
 
-  /** Debezium's tombstone repeats its deletion, which compaction or a restart can hide. */
+  /**
+   * Debezium's tombstone repeats its deletion, which compaction or a restart can hide.
+   *
+   * @throws UnsupportedChangeException if the row can have moved to another partition before it
+   */
   void readTombstone(RecordChunk chunk, int recordIndex, boolean hasMutableKey) {
     Deletion deletion = findDeletion(chunk, recordIndex);
     if (deletion != null) {
@@ -117,6 +128,19 @@ final class ChangeOrder {
     unpairedTombstones.set(recordIndex, hasMutableKey || chunk.hasLogAppendTime(recordIndex));
     // The row's insertion under its next record key then has the time of its envelope.
     if (hasMutableKey && needsEnvelope(chunk, recordIndex, true)) {
+      long offset = chunk.getOffset(recordIndex);
+      // If a reader continues exactly here, its predecessor has applied the deletion.
+      boolean followsRestart =
+          offset > 0
+              && offset == chunk.getFetchOffset()
+              && offset == requireNonNull(firstOffsetsByPartition.get(chunk.getPartitionId()));
+      if (!followsRestart
+          && chunk.getPartitionCount() != 1
+          && !chunk.getEncoding().estimatesTombstoneOrder()) {
+        throw new UnsupportedChangeException(
+            "compaction has removed the deletion before this tombstone, and its record key has a field outside the primary key, so the row may since exist under another key in another partition; add that field to the primary key, or set %s = 'estimated' on the source to take the deletion as a minute older than its tombstone"
+                .formatted(SourceEncoding.TOMBSTONE_ORDER));
+      }
       backdateDeletion(recordIndex);
     }
   }

@@ -171,10 +171,11 @@ public final class KafkaScanOperator implements SourceOperator {
     });
     // A query without a primary key returns the records that the topic has left.
     boolean detectsGaps = !source.primaryKey().isEmpty() && unreadRowCounts.isEmpty();
+    Split.Kafka firstRange = openRanges.values().iterator().next();
     return new TopicReader(
         source,
-        openRanges.values().iterator().next().topicId(),
-        Map.of(),
+        firstRange.topicId(),
+        firstRange.schemaFingerprints(),
         new TopicReader.Assignment(starts::containsKey, starts, stops, false, detectsGaps));
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.kafka;
 
+import io.crossdock.kafka.RegistryClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -141,7 +142,7 @@ final class KeyPartitioning {
     if (key[0] != 0 || columns.isEmpty()) {
       return UNKNOWN;
     }
-    int offset = SchemaRegistry.PREFIX_BYTES;
+    int offset = RegistryClient.PREFIX_BYTES;
     for (KeyColumn column : columns) {
       byte[] value = column.encodeAvro(row);
       if (!hasBytes(key, offset, value)) {
@@ -149,7 +150,7 @@ final class KeyPartitioning {
       }
       offset += value.length;
     }
-    return offset == key.length ? hashPrefix(key, SchemaRegistry.PREFIX_BYTES) : UNKNOWN;
+    return offset == key.length ? hashPrefix(key, RegistryClient.PREFIX_BYTES) : UNKNOWN;
   }
 
   private @Nullable KeyColumn findNamedColumn(byte[] key, int offset) {

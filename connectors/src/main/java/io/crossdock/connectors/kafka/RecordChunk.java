@@ -58,6 +58,7 @@ public final class RecordChunk {
   private int partitionId;
   private int partitionCount;
   private LogPosition nextPosition = new LogPosition(0, -1);
+  private long fetchOffset;
   private long endOffset;
   private long stopOffset;
   private @Nullable CompactedRange compactedRange;
@@ -99,6 +100,11 @@ public final class RecordChunk {
   /** Returns the last known end of the partition's committed records, or -1. */
   public long getEndOffset() {
     return endOffset;
+  }
+
+  /** Returns the offset from which the chunk's fetch has read. */
+  long getFetchOffset() {
+    return fetchOffset;
   }
 
   /** Returns the offset at which the reader will stop, or {@link Long#MAX_VALUE}. */
@@ -165,6 +171,7 @@ public final class RecordChunk {
 
   void reset(Layout newLayout, FetchedRecords records) {
     partitionId = records.partitionId();
+    fetchOffset = records.firstOffset();
     endOffset = records.endOffset();
     stopOffset = records.stopOffset();
     compactedRange = records.compactedRange();
@@ -199,6 +206,7 @@ public final class RecordChunk {
     next.partitionId = partitionId;
     next.partitionCount = partitionCount;
     next.nextPosition = nextPosition;
+    next.fetchOffset = fetchOffset;
     next.endOffset = endOffset;
     next.stopOffset = stopOffset;
     next.compactedRange = compactedRange;

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.kafka;
 
+import io.crossdock.kafka.RegistryClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.connectors.json.FieldNames;
@@ -256,7 +257,7 @@ final class RecordMessages {
    * single digit is also an Avro integer, and any 8 bytes are also a big-endian long.
    */
   private static boolean hasJsonAfterPrefix(byte[] key) {
-    byte[] message = Arrays.copyOfRange(key, SchemaRegistry.PREFIX_BYTES, key.length);
+    byte[] message = Arrays.copyOfRange(key, RegistryClient.PREFIX_BYTES, key.length);
     return key.length != Long.BYTES
         && (startsObject(message) || JSON_SCALAR.matcher(new String(message, UTF_8)).matches());
   }
@@ -267,7 +268,7 @@ final class RecordMessages {
     if (key == null) {
       return false;
     }
-    boolean hasPrefix = SchemaRegistry.findSchemaId(ByteBuffer.wrap(key)) > 0;
+    boolean hasPrefix = RegistryClient.findSchemaId(ByteBuffer.wrap(key)) > 0;
     if (!hasPrefix && !startsObject(key)) {
       return !hasSingleKeyColumn || !MetadataColumn.isText(key);
     }
@@ -293,7 +294,7 @@ final class RecordMessages {
       return;
     }
     SchemaRegistry registry = chunk.getRegistry();
-    boolean hasPrefix = SchemaRegistry.findSchemaId(ByteBuffer.wrap(key)) > 0;
+    boolean hasPrefix = RegistryClient.findSchemaId(ByteBuffer.wrap(key)) > 0;
     int firstByte = key.length == 0 ? -1 : key[0];
     boolean isObject = startsObject(key);
     Object value;

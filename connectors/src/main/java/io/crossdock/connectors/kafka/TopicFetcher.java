@@ -1,5 +1,7 @@
 package io.crossdock.connectors.kafka;
 
+import io.crossdock.kafka.RegistryClient;
+import io.crossdock.kafka.SchemaIdSampler;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -241,13 +243,13 @@ final class TopicFetcher implements AutoCloseable {
         partition,
         batches,
         record -> {
-          schemaIds.add(SchemaRegistry.findSchemaId(record.getValue()));
+          schemaIds.add(RegistryClient.findSchemaId(record.getValue()));
           if (decodesKeys) {
-            schemaIds.add(SchemaRegistry.findSchemaId(record.getKey()));
+            schemaIds.add(RegistryClient.findSchemaId(record.getKey()));
           }
         });
     Supplier<Set<Integer>> sampler =
-        () -> SchemaIdSampler.sampleSchemaIds(source, knownPartitionCount);
+        () -> SchemaIdSampler.sampleSchemaIds(KafkaSettings.createConsumerProperties(source), KafkaSettings.getTopic(source), knownPartitionCount);
     Set<Integer> missingIds = registry.loadSchemas(topicId, schemaIds, sampler);
     if (missingIds.isEmpty()) {
       return true;
@@ -257,9 +259,9 @@ final class TopicFetcher implements AutoCloseable {
         partition,
         batches,
         record -> {
-          if (missingIds.contains(SchemaRegistry.findSchemaId(record.getValue()))
+          if (missingIds.contains(RegistryClient.findSchemaId(record.getValue()))
               || (decodesKeys
-                  && missingIds.contains(SchemaRegistry.findSchemaId(record.getKey())))) {
+                  && missingIds.contains(RegistryClient.findSchemaId(record.getKey())))) {
             newestMillis.accumulate(record.getTimestampMillis());
           }
         });
@@ -275,7 +277,7 @@ final class TopicFetcher implements AutoCloseable {
         partition,
         batches,
         record -> {
-          int schemaId = SchemaRegistry.findSchemaId(record.getValue());
+          int schemaId = RegistryClient.findSchemaId(record.getValue());
           if (missingIds.contains(schemaId)) {
             hasUnknownValue.set(true);
             registry.checkUnknownId(topicId, schemaId, partition.partition(), record.getOffset());

@@ -31,6 +31,7 @@ final class AvroSchema implements MessageSchema {
   private static final int MAX_VALUES_PER_BYTE = 64;
 
   private final Schema rootSchema;
+  private volatile AvroEvolution evolution = AvroEvolution.NONE;
 
   /** Each of {@code texts} follows those that it refers to, and the last one is the schema. */
   AvroSchema(List<String> texts) {
@@ -39,11 +40,16 @@ final class AvroSchema implements MessageSchema {
     rootSchema = texts.stream().distinct().map(parser::parse).toList().getLast();
   }
 
+  /** Makes later messages have the defaults and the field names of {@code latest} too. */
+  void setLatestSchema(AvroSchema latest) throws IOException {
+    evolution = new AvroEvolution(rootSchema, latest.rootSchema);
+  }
+
   @Override
   public @Nullable Object decodeMessage(byte[] message, int start, FieldSelection selection)
       throws IOException {
     try {
-      Reader reader = new Reader(message, start);
+      Reader reader = new Reader(message, start, evolution, new ValueBudget());
       Object value = reader.readValue(rootSchema, selection, 0);
       if (!reader.decoder.isEnd()) {
         throw new IOException("bytes follow its end");
@@ -65,18 +71,19 @@ final class AvroSchema implements MessageSchema {
   private static void appendLogicalTypes(
       Schema schema, Set<String> visitedRecords, StringBuilder output) {
     output.append(';').append(findLogicalType(schema)).append(' ').append(Reader.getScale(schema));
-    List<Schema> children =
-        switch (schema.getType()) {
-          case UNION -> schema.getTypes();
-          case ARRAY -> List.of(schema.getElementType());
-          case MAP -> List.of(schema.getValueType());
-          case RECORD ->
-              visitedRecords.add(schema.getFullName())
-                  ? schema.getFields().stream().map(Schema.Field::schema).toList()
-                  : List.of();
-          default -> List.of();
-        };
-    children.forEach(child -> appendLogicalTypes(child, visitedRecords, output));
+    if (schema.getType() != Schema.Type.RECORD || visitedRecords.add(schema.getFullName())) {
+      listChildren(schema).forEach(child -> appendLogicalTypes(child, visitedRecords, output));
+    }
+  }
+
+  static List<Schema> listChildren(Schema schema) {
+    return switch (schema.getType()) {
+      case UNION -> schema.getTypes();
+      case ARRAY -> List.of(schema.getElementType());
+      case MAP -> List.of(schema.getValueType());
+      case RECORD -> schema.getFields().stream().map(Schema.Field::schema).toList();
+      default -> List.of();
+    };
   }
 
   private static @Nullable String findLogicalType(Schema schema) {
@@ -87,10 +94,13 @@ final class AvroSchema implements MessageSchema {
   private static final class Reader {
     final BinaryDecoder decoder;
     private final int messageBytes;
-    private final ValueBudget budget = new ValueBudget();
+    private final AvroEvolution evolution;
+    private final ValueBudget budget;
     private long valueCount;
 
-    Reader(byte[] message, int start) {
+    Reader(byte[] message, int start, AvroEvolution evolution, ValueBudget budget) {
+      this.evolution = evolution;
+      this.budget = budget;
       decoder = DecoderFactory.get().binaryDecoder(message, start, message.length - start, null);
       messageBytes = message.length;
     }
@@ -163,18 +173,37 @@ final class AvroSchema implements MessageSchema {
           // A source rejects an event that has only undeclared fields.
           fields.put(schema.getFields().getFirst().name(), null);
         }
+        addDefaults(schema, selection, depth, fields);
       }
       return fields;
     }
 
+    private void addDefaults(
+        Schema schema, FieldSelection selection, int depth, Map<String, @Nullable Object> fields)
+        throws IOException {
+      for (AvroEvolution.AddedField added : evolution.listAddedFields(schema)) {
+        FieldSelection fieldSelection = selection.findField(added.field().name());
+        if (fieldSelection != null) {
+          budget.reserveValue();
+          // A record without fields has no bytes, which would admit no value.
+          byte[] bytes = Arrays.copyOf(added.encodedDefault(), added.encodedDefault().length + 1);
+          fields.putIfAbsent(
+              added.field().name(),
+              new Reader(bytes, 0, AvroEvolution.NONE, budget)
+                  .readValue(added.field().schema(), fieldSelection, depth));
+        }
+      }
+    }
+
     /** In a row, a field also has the names of its aliases, so a column outlasts a rename. */
-    private static List<String> listNames(
+    private List<String> listNames(
         Schema schema, Schema.Field field, @Nullable FieldSelection selection) {
-      if (selection == null || !selection.isRow() || field.aliases().isEmpty()) {
+      String newName = evolution.findNewName(schema, field);
+      if (selection == null || !selection.isRow() || (field.aliases().isEmpty() && newName == null)) {
         return List.of(field.name());
       }
       return Stream.concat(
-              Stream.of(field.name()),
+              newName == null ? Stream.of(field.name()) : Stream.of(field.name(), newName),
               field.aliases().stream().filter(alias -> schema.getField(alias) == null))
           .toList();
     }

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.schema;
 
+import io.crossdock.kafka.RegistryClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.vector.QueryException;
@@ -86,8 +87,8 @@ public final class ConnectJson {
   }
 
   private static int findStart(byte[] message) {
-    return SchemaRegistry.findSchemaId(ByteBuffer.wrap(message)) > 0
-        ? SchemaRegistry.PREFIX_BYTES
+    return RegistryClient.findSchemaId(ByteBuffer.wrap(message)) > 0
+        ? RegistryClient.PREFIX_BYTES
         : 0;
   }
 

@@ -1,5 +1,7 @@
 package io.crossdock.connectors.schema;
 
+import java.time.Instant;
+import java.time.ZoneId;
 import io.crossdock.connectors.json.FieldNames;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.EventFormat.ColumnUnit;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalTimestamps {
   private final FieldNames names;
+  private final ZoneId zone;
 
   /** Null for a column whose numbers need no conversion. */
   private final @Nullable ColumnUnit[] units;
@@ -28,17 +31,12 @@ public final class LocalTimestamps {
 
   public LocalTimestamps(List<DataType.Field> columns, EventFormat format) {
     names = new FieldNames(columns);
+    zone = format.numericZone();
     units = new ColumnUnit[columns.size()];
     boolean hasUnit = false;
     for (int i = 0; i < units.length; i++) {
-      DataType type = columns.get(i).type();
-      ColumnUnit unit = format.resolveUnit(columns.get(i));
-      if ((type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind()
-              == TypeKind.TIMESTAMPTZ
-          && !format.zone().equals(ZoneOffset.UTC)
-          && unit.epochUnit() != null
-          && unit.epochUnit() != EventFormat.EpochUnit.SECONDS) {
-        units[i] = unit;
+      if (!zone.equals(ZoneOffset.UTC) && format.hasLocalNumbers(columns.get(i))) {
+        units[i] = format.resolveUnit(columns.get(i));
         hasUnit = true;
       }
     }
@@ -67,13 +65,24 @@ public final class LocalTimestamps {
     return converted;
   }
 
-  private static @Nullable Object convertValue(@Nullable Object value, ColumnUnit unit) {
+  private @Nullable Object convertValue(@Nullable Object value, ColumnUnit unit) {
     return switch (value) {
-      case Number count ->
-          new TemporalValue(
-              TemporalValue.Kind.LOCAL_TIMESTAMP,
-              unit.convertToMicros(new BigDecimal(count.toString())),
-              ChronoUnit.MICROS);
+      case Number count -> {
+        long localMicros = unit.convertToMicros(new BigDecimal(count.toString()));
+        // As in SQL, a time that occurs twice is the later one.
+        Instant time =
+            Instant.EPOCH
+                .plus(localMicros, ChronoUnit.MICROS)
+                .atZone(ZoneOffset.UTC)
+                .toLocalDateTime()
+                .atZone(zone)
+                .withLaterOffsetAtOverlap()
+                .toInstant();
+        yield new TemporalValue(
+            TemporalValue.Kind.TIMESTAMP,
+            ChronoUnit.MICROS.between(Instant.EPOCH, time),
+            ChronoUnit.MICROS);
+      }
       case List<?> elements ->
           elements.stream().map(element -> convertValue(element, unit)).toList();
       case null, default -> value;

@@ -1,5 +1,10 @@
 package io.crossdock.connectors.schema;
 
+import io.crossdock.kafka.RegistryClient.Response;
+import io.crossdock.kafka.RegistryClient;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -44,40 +49,30 @@ import tools.jackson.databind.node.MissingNode;
  * loads them, and any thread can decode.
  */
 public final class SchemaRegistry {
-  /** A zero byte and the schema id. */
-  public static final int PREFIX_BYTES = 1 + Integer.BYTES;
-
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
-
-  private static final int MAX_RESPONSE_BYTES = 16 << 20;
   private static final int MAX_REFERENCE_COUNT = 256;
   private static final int SCHEMA_NOT_FOUND = 40403;
-  private static final Supplier<HttpClient> CLIENT =
-      Suppliers.memoize(() -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
-
-  private record Response(String path, int statusCode, JsonNode body) {
-    JsonNode requireBody() throws IOException {
-      if (statusCode != HttpURLConnection.HTTP_OK) {
-        throw new IOException("GET %s returned HTTP status %d".formatted(path, statusCode));
-      }
-      return body;
-    }
-  }
-
   private final String url;
+  private final RegistryClient client;
   private final SourceDefinition source;
   private final Map<Integer, MessageSchema> schemasById = new ConcurrentHashMap<>();
   private final Map<Integer, Long> fingerprints = new ConcurrentHashMap<>();
   private final Map<Integer, Long> storedFingerprints;
+  private final ListMultimap<String, AvroSchema> avroSchemasBySubject = ArrayListMultimap.create();
 
   /**
    * The options of {@code source} are decrypted.
    *
-   * @param storedFingerprints of the schemas that the reader's outputs have read, by id
+   * @param storedFingerprints of the schemas that the source has read, by id; or their {@linkplain
+   *     Response#computeSchemaDigest digests}
    */
   public SchemaRegistry(
       String url, SourceDefinition source, Map<Integer, Long> storedFingerprints) {
     this.url = url;
+    client =
+        new RegistryClient(
+            url,
+            source.options().get(SourceEncoding.REGISTRY_USERNAME),
+            source.options().get(SourceEncoding.REGISTRY_PASSWORD));
     this.source = source;
     this.storedFingerprints = Map.copyOf(storedFingerprints);
   }
@@ -85,15 +80,6 @@ public final class SchemaRegistry {
   /** Returns a live view of the fingerprints of the loaded schemas, by id. */
   public Map<Integer, Long> getFingerprints() {
     return Collections.unmodifiableMap(fingerprints);
-  }
-
-  /** Returns a number that is not positive unless {@code message} has a registry's prefix. */
-  public static int findSchemaId(@Nullable ByteBuffer message) {
-    return message != null
-            && message.remaining() >= PREFIX_BYTES
-            && message.get(message.position()) == 0
-        ? message.getInt(message.position() + 1)
-        : 0;
   }
 
   /**
@@ -153,7 +139,7 @@ public final class SchemaRegistry {
    */
   private void checkIdentity(SchemaHistory history, int missingId) throws InterruptedException {
     try {
-      if (sendRequest("/subjects").requireBody().isEmpty()) {
+      if (client.sendRequest("/subjects").requireBody().isEmpty()) {
         throw new IOException("the registry has no subjects");
       }
       String topic = KafkaSettings.getTopic(source);
@@ -172,8 +158,8 @@ public final class SchemaRegistry {
   /** Returns whether a known id still has its schema, or empty if the registry lacks the id. */
   private Optional<Boolean> compareSchema(SchemaHistory history, int knownId)
       throws IOException, InterruptedException {
-    Response response = sendRequest("/schemas/ids/" + knownId);
-    return response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+    Response response = client.sendRequest("/schemas/ids/" + knownId);
+    return response.isNotFound()
         ? Optional.empty()
         : Optional.of(
             history.recordSchema(knownId, response.requireBody().path("schema").asString()));
@@ -192,7 +178,7 @@ public final class SchemaRegistry {
    * with the message's id.
    */
   public @Nullable Object decodeMessage(byte[] message, FieldSelection selection) {
-    int schemaId = findSchemaId(ByteBuffer.wrap(message));
+    int schemaId = RegistryClient.findSchemaId(ByteBuffer.wrap(message));
     MessageSchema schema = schemasById.get(schemaId);
     if (schema == null) {
       throw MessageJson.createInvalid(
@@ -201,7 +187,7 @@ public final class SchemaRegistry {
               : "the message does not start with a zero byte and a schema id");
     }
     try {
-      return schema.decodeMessage(message, PREFIX_BYTES, selection);
+      return schema.decodeMessage(message, RegistryClient.PREFIX_BYTES, selection);
     } catch (IOException e) {
       throw new QueryException(
           SqlState.INVALID_TEXT_REPRESENTATION,
@@ -228,8 +214,8 @@ public final class SchemaRegistry {
 
   private boolean tryRequestSchema(String topicId, int schemaId)
       throws IOException, InterruptedException, DescriptorValidationException {
-    Response response = sendRequest("/schemas/ids/" + schemaId);
-    if (response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+    Response response = client.sendRequest("/schemas/ids/" + schemaId);
+    if (response.isNotFound()
         && response.body().path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
       return false;
     }
@@ -238,9 +224,10 @@ public final class SchemaRegistry {
     MessageSchema schema = parseSchema(response.body(), textsByName);
     long fingerprint = schema.computeFingerprint();
     // This precedes the history, which would keep the schema of a wrong registry.
-    if (storedFingerprints.getOrDefault(schemaId, fingerprint) != fingerprint) {
+    long storedFingerprint = storedFingerprints.getOrDefault(schemaId, fingerprint);
+    if (storedFingerprint != fingerprint && storedFingerprint != response.computeSchemaDigest()) {
       throw new IOException(
-          "the job has read another schema for id %d before. If it is the right registry now, restart the workers, pause the outputs and resume them with SKIP MISSING OFFSETS"
+          "the source has read another schema for id %d before. If it is the right registry now, restart the workers, and then pause the outputs and resume them with SKIP MISSING OFFSETS, or create the source again"
               .formatted(schemaId));
     }
     SchemaHistory history = new SchemaHistory(url, topicId);
@@ -251,9 +238,51 @@ public final class SchemaRegistry {
       throw new IOException(
           "the registry returned another schema for an id of the topic before. If it is the right registry now, restart the workers");
     }
+    if (schema instanceof AvroSchema avro) {
+      applyLatestSchema(schemaId, avro);
+    }
     schemasById.put(schemaId, schema);
     fingerprints.put(schemaId, fingerprint);
     return true;
+  }
+
+  /** A new schema can show that its subject has evolved, so this updates the earlier ones too. */
+  private void applyLatestSchema(int schemaId, AvroSchema schema)
+      throws IOException, InterruptedException, DescriptorValidationException {
+    String subject = findSubject(schemaId);
+    Response response = client.sendRequest(formatSubjectPath(subject) + "/versions/latest");
+    if (response.isNotFound()) {
+      return;
+    }
+    Map<String, String> textsByName = new LinkedHashMap<>();
+    collectTexts("the latest schema of " + subject, response.requireBody(), new HashSet<>(), textsByName);
+    if (parseSchema(response.body(), textsByName) instanceof AvroSchema latest) {
+      avroSchemasBySubject.put(subject, schema);
+      for (AvroSchema earlier : avroSchemasBySubject.get(subject)) {
+        earlier.setLatestSchema(latest);
+      }
+    }
+  }
+
+  /** Prefers the subjects that have the name of the topic. */
+  private String findSubject(int schemaId) throws IOException, InterruptedException {
+    Response response = client.sendRequest("/schemas/ids/%d/versions".formatted(schemaId));
+    List<String> subjects =
+        response.isNotFound()
+            ? List.of()
+            : response.requireBody().valueStream()
+                .map(version -> version.path("subject").asString(""))
+                .filter(subject -> !subject.isEmpty())
+                .toList();
+    String topic = KafkaSettings.getTopic(source);
+    return Stream.concat(
+            Stream.of(topic + "-value", topic + "-key").filter(subjects::contains), subjects.stream())
+        .findFirst()
+        .orElse(topic + "-value");
+  }
+
+  private static String formatSubjectPath(String subject) {
+    return "/subjects/" + URLEncoder.encode(subject, UTF_8).replace("+", "%20");
   }
 
   private static MessageSchema parseSchema(JsonNode body, Map<String, String> textsByName)
@@ -281,55 +310,14 @@ public final class SchemaRegistry {
       String referenceName = reference.path("name").asString();
       if (visitedNames.add(referenceName)) {
         String path =
-            "/subjects/%s/versions/%d?deleted=true"
+            "%s/versions/%d?deleted=true"
                 .formatted(
-                    URLEncoder.encode(reference.path("subject").asString(), UTF_8)
-                        .replace("+", "%20"),
+                    formatSubjectPath(reference.path("subject").asString()),
                     reference.path("version").asInt());
-        collectTexts(referenceName, sendRequest(path).requireBody(), visitedNames, textsByName);
+        collectTexts(referenceName, client.sendRequest(path).requireBody(), visitedNames, textsByName);
       }
     }
     textsByName.put(name, schema.path("schema").asString());
   }
 
-  private Response sendRequest(String path) throws IOException, InterruptedException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url + path))
-            .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");
-    String userName = source.options().get(SourceEncoding.REGISTRY_USERNAME);
-    if (userName != null) {
-      String credentials = userName + ":" + source.options().get(SourceEncoding.REGISTRY_PASSWORD);
-      request.header(
-          "Authorization",
-          "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));
-    }
-
-    // The timeout of a request would not cover its response's body.
-    CompletableFuture<HttpResponse<byte[]>> future =
-        CLIENT
-            .get()
-            .sendAsync(
-                request.build(),
-                HttpResponse.BodyHandlers.limiting(
-                    HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
-    try {
-      HttpResponse<byte[]> response = future.get(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-      return new Response(path, response.statusCode(), parseBody(response.body()));
-    } catch (ExecutionException e) {
-      throw new IOException(String.valueOf(e.getCause()), e);
-    } catch (TimeoutException e) {
-      throw new IOException("no response within %d s".formatted(REQUEST_TIMEOUT.toSeconds()), e);
-    } finally {
-      future.cancel(true);
-    }
-  }
-
-  /** The error page of a proxy is not JSON. */
-  private static JsonNode parseBody(byte[] body) {
-    try {
-      return MessageJson.MAPPER.readTree(body);
-    } catch (JacksonException _) {
-      return MissingNode.getInstance();
-    }
-  }
 }

@@ -85,7 +85,7 @@ final class JsonReader implements BatchReader {
     while (objects.getSize() < lines.length && objects.getDataSize() < MAX_BATCH_CHARS) {
       if (!records.appendObject(objects)) {
         if (requiresColumnKey) {
-          records.checkColumnKeyFound();
+          records.checkColumnKeys();
         }
         if (hasObjects && !hasInferredColumns) {
           directoryColumnsByIndex.values().forEach(column -> column.checkConversion(input));

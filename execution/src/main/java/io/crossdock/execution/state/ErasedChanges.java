@@ -1,5 +1,7 @@
 package io.crossdock.execution.state;
 
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.QueryException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -116,7 +118,7 @@ final class ErasedChanges {
   }
 
   /**
-   * Adds the steps that prepare {@link #maySupersedeChange} for the keys of {@code rows}, from
+   * Adds the steps that prepare {@link #supersedesChange} for the keys of {@code rows}, from
    * their timestamps on.
    */
   void addLookupSteps(int[] rows, IntToLongFunction keys, IntToLongFunction timestamps) {
@@ -142,8 +144,12 @@ final class ErasedChanges {
                 .merge(change.origin(), change.timestampMicros(), Math::max));
   }
 
-  /** Returns true if an erased change in another partition can be later than the given change. */
-  boolean maySupersedeChange(long key, Origin origin, long timestampMicros) {
+  /**
+   * Returns true if an erased change of the key in another partition is not earlier than the given
+   * change. Throws 55000 if only a change without a usable fingerprint can be such a change.
+   */
+  boolean supersedesChange(long key, Origin origin, long timestampMicros) {
+    boolean isUndecided = false;
     for (Map.Entry<SummaryKey, Long> summary : getSummaries(key).entrySet()) {
       Origin erasedOrigin = summary.getKey().origin();
       long secretId = summary.getKey().secretId();
@@ -152,7 +158,8 @@ final class ErasedChanges {
         continue;
       }
       if (!hasSecret(secretId)) {
-        return true;
+        isUndecided = true;
+        continue;
       }
       Long erasedMicros =
           timestampsByFingerprint
@@ -161,6 +168,11 @@ final class ErasedChanges {
       if (erasedMicros != null && erasedMicros >= timestampMicros) {
         return true;
       }
+    }
+    if (isUndecided) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a backdated record can have a new key, or one that was erased before cluster version 5 or under another node secret; restore that secret, or create the view or sink again (for a view, create a second one and SWAP them)");
     }
     return false;
   }

@@ -204,16 +204,16 @@ final class KeyedUpsert extends BufferedOperator {
     int oldRow = findLatestRow(oldLastRows);
     int newRow = findLatestRow(newLastRows);
     // The key's current row is later than all its erased changes.
-    boolean isAmbiguous =
+    boolean isSuperseded =
         !erasedChanges.isEmpty()
             && (oldRow < 0 || store.compareChanges(rows, newRow, oldRow) < 0)
-            && erasedChanges.maySupersedeChange(
+            && erasedChanges.supersedesChange(
                 store.hashKey(rows, newRow),
                 store.getOrigin(rows, newRow),
                 store.getTimestamp(rows, newRow));
     for (int i = 0; i < newLastRows.getSize(); i++) {
       int row = newLastRows.getInt(i);
-      if (row >= firstChange && isAmbiguous) {
+      if (row >= firstChange && isSuperseded) {
         context
             .sink()
             .addRowError(
@@ -228,7 +228,7 @@ final class KeyedUpsert extends BufferedOperator {
         }
       }
     }
-    if (!isAmbiguous && newRow != oldRow) {
+    if (!isSuperseded && newRow != oldRow) {
       if (oldRow >= 0) {
         emittedRows.appendInt(~oldRow);
       }

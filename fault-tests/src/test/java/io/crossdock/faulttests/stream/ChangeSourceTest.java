@@ -281,6 +281,7 @@ class ChangeSourceTest {
   @Test
   void rowOutlastsTheTombstoneOfItsEarlierRecordKey() throws Exception {
     MirroredSource source = sendCompactedMove("compacted_moves", 500);
+    source.assertFailureAndResume("outside the primary key", "tombstone_order = 'estimated'");
     source.assertRows("*", "1");
 
     // The topic has gained a partition, in which compaction has left only a later tombstone.
@@ -290,12 +291,6 @@ class ChangeSourceTest {
         1, millis, key, "{'op': 'c', 'after': {'id': 2}, 'ts_ms': %d}".formatted(millis));
     source.sendChange(key, null);
     source.assertRows("*", "1");
-  }
-
-  @Test
-  @ExpectedFailure("compacted_copies, with the errors")
-  void rowOutlastsTheTombstoneThatAMirrorCopiesLater() throws Exception {
-    sendCompactedMove("compacted_copies", 120_000).assertRows("*", "1");
   }
 
   /**
@@ -357,6 +352,7 @@ class ChangeSourceTest {
                     "zoned",
                     "id INTEGER PRIMARY KEY, at TIMESTAMPTZ",
                     DEBEZIUM,
+                    "numeric_time_zone = 'Europe/Berlin'",
                     "\"timestamp_unit.at\" = 'milliseconds'")),
         "CREATE MATERIALIZED VIEW zoned_view AS TABLE zoned");
     String change = "{'op': 'c', 'after': {'at': '%s'}}";

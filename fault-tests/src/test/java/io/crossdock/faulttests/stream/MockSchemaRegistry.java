@@ -56,7 +56,7 @@ final class MockSchemaRegistry implements AutoCloseable {
       body.put("schemaType", type);
     }
     for (String path :
-        List.of("/schemas/ids/" + ++lastSchemaId, "/subjects/" + subject + "/versions/1")) {
+        List.of("/schemas/ids/" + ++lastSchemaId, "/subjects/" + subject + "/versions/1", "/subjects/" + subject + "/versions/latest")) {
       bodiesByPath.put(path, JsonMapper.shared().writeValueAsString(body));
     }
     return lastSchemaId;

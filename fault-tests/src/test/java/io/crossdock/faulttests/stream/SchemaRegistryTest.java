@@ -331,17 +331,59 @@ class SchemaRegistryTest {
     fixture.assertRows("SELECT count(*) FROM sparse", "0");
   }
 
-  /** The same replies would be right for a producer whose field has the name "total". */
   @Test
-  @ExpectedFailure("the error of a query through another registry")
-  void firstReaderOfATopicRefusesTheSchemaOfAnotherRegistry() throws Exception {
-    MirroredSource source = createSource("unread", "id BIGINT", "format = 'avro'");
-    int otherId =
-        registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'"));
-    source.sendBytes(null, encodeAvro(otherId, ID_RECORD, "{'id': 1}"));
-    assertThat(catchThrowable(() -> fixture.queryRows("TABLE unread")))
-        .as("the error of a query through another registry")
-        .isNotNull();
+  void olderAvroSchemaGetsTheDefaultsAndNamesOfTheLatest() throws Exception {
+    MirroredSource source =
+        createSource(
+            "defaulted",
+            "number BIGINT, status TEXT, day DATE, note TEXT, size ROW(width INTEGER, unit TEXT)",
+            "format = 'avro'");
+    String schema =
+        """
+        {'type': 'record', 'name': 'E', 'fields': [%s,
+          {'name': 'size', 'type': {'type': 'record', 'name': 'Size', 'fields': [{'name': 'width', 'type': 'int'}%s]}}]}
+        """;
+    String first = schema.formatted("{'name': 'id', 'type': 'long'}", "");
+    int firstId = registry.registerSchema("defaulted-value", "AVRO", first);
+    registry.registerSchema(
+        "defaulted-value",
+        "AVRO",
+        schema.formatted(
+            """
+            {'name': 'number', 'aliases': ['id'], 'type': 'long'},
+            {'name': 'status', 'type': ['string', 'null'], 'default': 'open'},
+            {'name': 'day', 'type': {'type': 'int', 'logicalType': 'date'}, 'default': 1},
+            {'name': 'note', 'type': ['null', 'string'], 'default': null}
+            """,
+            ", {'name': 'unit', 'type': 'string', 'default': 'cm'}"));
+    source.sendBytes(null, encodeAvro(firstId, first, "{'id': 7, 'size': {'width': 3}}"));
+    source.assertRows("*", "7|open|1970-01-02|null|(3,cm)");
+  }
+
+  @Test
+  void firstReadersOfAWorkerCompareTheRegistryWithTheSource() throws Exception {
+    MirroredSource source = createSource("unread", "id BIGINT, total BIGINT", "format = 'avro'");
+    int schemaId = registry.registerSchema("unread-value", "AVRO", ID_RECORD);
+    source.sendBytes(null, encodeAvro(schemaId, ID_RECORD, "{'id': 1}"));
+    source.assertRows("id", "1");
+    fixture.executeSql(
+        fixture.formatCreateSource(
+            "without_outputs", "unread", "id BIGINT, total BIGINT", listOptions("format = 'avro'")));
+    registry.replaceSchema(
+        schemaId, registry.registerSchema("copy-value", "AVRO", ID_RECORD.replace(" ", "")));
+    fixture.assertRows("SELECT id FROM without_outputs", "1");
+
+    fixture.getCluster().killNode("worker-1");
+    fixture.executeSql("PAUSE JOB unread_view");
+    fixture.getCluster().startNodes("worker-1");
+    registry.replaceSchema(
+        schemaId, registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'")));
+    fixture.assertRefused("TABLE unread", "58000");
+    fixture.assertRefused("TABLE without_outputs", "58000");
+    fixture.executeSql("CREATE MATERIALIZED VIEW later_view AS TABLE without_outputs");
+    fixture.waitForRows(
+        "SELECT error LIKE '%has read another schema%' FROM system.jobs WHERE name = 'later_view'", "t");
+    fixture.executeSql("DROP SOURCE unread, without_outputs CASCADE");
   }
 
   @Test
@@ -499,14 +541,15 @@ class SchemaRegistryTest {
 
   private static MirroredSource createSource(String name, String columns, String options)
       throws Exception {
-    return new MirroredSource(
-        fixture,
-        name,
-        columns,
+    return new MirroredSource(fixture, name, columns, listOptions(options));
+  }
+
+  private static String[] listOptions(String options) {
+    return new String[] {
         options,
         "schema_registry_url = '%s/'".formatted(registry.getUrl()),
         "schema_registry_username = 'reader'",
-        "schema_registry_password = SECRET registry_password");
+        "schema_registry_password = SECRET registry_password"};
   }
 
   private static byte[] encodeHex(int schemaId, String digits) {

@@ -1,5 +1,8 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.metastore.catalog.MisdatedPeriod;
+import java.util.stream.Stream;
+import java.util.function.Consumer;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,7 +21,7 @@ import java.util.function.Supplier;
  */
 public final class CommitClock {
   /** Within this offset, versions have the time of the wall clock, which {@code now()} shows. */
-  private static final long TOLERANCE_MILLIS = 1000;
+  static final long TOLERANCE_MILLIS = 1000;
 
   /** A delayed heartbeat makes the clock of its worker appear to be behind. */
   private static final long MAX_HEARTBEAT_DELAY_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -28,6 +31,7 @@ public final class CommitClock {
   private final InstantSource wallClock;
   private final Ticker ticker;
   private final Supplier<List<Long>> workerClocks;
+  private final ClockCorrections corrections;
 
   /**
    * The previous result minus the monotonic time. Empty until most clocks, and at least two, have
@@ -39,7 +43,8 @@ public final class CommitClock {
   private OptionalLong stepStartMillis = OptionalLong.empty();
 
   /** {@code workerClocks} supplies a lower bound of each worker's current epoch milliseconds. */
-  public CommitClock(InstantSource wallClock, Ticker ticker, Supplier<List<Long>> workerClocks) {
+  public CommitClock(InstantSource wallClock, Ticker ticker, Supplier<List<Long>> workerClocks, Consumer<MisdatedPeriod> correctionListener) {
+ corrections = new ClockCorrections(correctionListener);
     this.wallClock = wallClock;
     this.ticker = ticker;
     this.workerClocks = workerClocks;
@@ -54,6 +59,21 @@ public final class CommitClock {
     List<Long> workerMillis = workerClocks.get();
     long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(ticker.read());
     long wallMillis = wallClock.millis();
+    Duration offset = computeOffset(workerMillis, monotonicMillis, wallMillis, latestVersionTime);
+    long resultMillis = wallMillis + offset.toMillis();
+    // A clock that is behind by no more than a delayed heartbeat can agree.
+    long agreeingCount =
+        Stream.concat(Stream.of(wallMillis), workerMillis.stream())
+            .filter(millis ->
+                millis <= resultMillis + TOLERANCE_MILLIS
+                    && millis >= resultMillis - MAX_HEARTBEAT_DELAY_MILLIS)
+            .count();
+    corrections.addResult(resultMillis, monotonicMillis, (int) agreeingCount, workerMillis.size() + 1);
+    return offset;
+  }
+
+  private Duration computeOffset(
+      List<Long> workerMillis, long monotonicMillis, long wallMillis, Instant latestVersionTime) {
     if (originMillis.isEmpty() && workerMillis.isEmpty()) {
       return Duration.ZERO;
     }

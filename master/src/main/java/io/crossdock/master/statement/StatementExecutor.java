@@ -252,6 +252,7 @@ public final class StatementExecutor {
         BackupWriter.Result result =
             BackupWriter.writeBackup(
                 backup.location(),
+                backup.options(),
                 context.config(),
                 context.log(),
                 context.pins(),

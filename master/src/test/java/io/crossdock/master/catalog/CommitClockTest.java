@@ -1,5 +1,7 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.metastore.catalog.MisdatedPeriod;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -17,6 +19,7 @@ class CommitClockTest {
   private long masterErrorSeconds;
   private List<Long> workerMillis = List.of();
 
+  private final List<MisdatedPeriod> periods = new ArrayList<>();
   private final CommitClock clock =
       new CommitClock(
           () -> Instant.ofEpochSecond(START_SECONDS + elapsedSeconds + masterErrorSeconds),
@@ -26,7 +29,8 @@ class CommitClockTest {
               return TimeUnit.SECONDS.toNanos(elapsedSeconds);
             }
           },
-          () -> workerMillis);
+          () -> workerMillis,
+ periods::add);
 
   /**
    * Returns the error of a commit's time a minute later, 5 s after another commit. All errors are
@@ -67,9 +71,13 @@ class CommitClockTest {
   }
 
   @Test
-  @ExpectedFailure("the error of the date")
-  void correctsAMasterAndItsFirstWorkerThatStartBehind() {
-    assertThat(measureError(-400_000, -400_000)).as("the error of the date").isBetween(-5L, 0L);
+  void reportsTheDatesOfAMasterAndItsFirstWorkerThatStartBehind() {
+    measureError(-400_000, -400_000);
+    measureError(-400_000, -400_000, 0);
+    assertThat(measureError(-400_000, -400_000, 0, 0, 0)).isZero();
+    Instant firstDate = Instant.ofEpochSecond(START_SECONDS + 60 - 400_000);
+    assertThat(periods)
+        .containsExactly(new MisdatedPeriod(firstDate, firstDate.plusSeconds(120), 400_000_000));
   }
 
   @Test
@@ -99,6 +107,7 @@ class CommitClockTest {
       assertThat(measureError(0, 0, 0)).isEqualTo(900);
     }
     assertThat(measureError(0, 0, 0)).isZero();
+    assertThat(periods).isEmpty();
   }
 
   @Test

@@ -99,6 +99,28 @@ class CompactedTopicTest {
   }
 
   @Test
+  void numberOfDebeziumNeedsItsZoneOutsideUtc() throws IOException {
+    try (StubKafkaBroker changes = new StubKafkaBroker()) {
+      changes.appendChange("1", "{\"op\": \"c\", \"after\": {\"at\": 1773568800000}}");
+      String create =
+          "CREATE SOURCE changes (id int PRIMARY KEY%%s) WITH (%s, envelope = 'debezium', timestamp_unit = 'milliseconds')"
+              .formatted(changes.formatSourceOptions());
+      String addColumn = "ALTER SOURCE changes ADD COLUMN at timestamptz";
+      runSql(session, "SET TimeZone = 'Europe/Berlin'");
+      assertSqlState(session, create.formatted(", at timestamptz"), "22023");
+      runSql(session, create.formatted(""));
+      assertSqlState(session, addColumn, "22023");
+
+      String query = "SELECT (at AT TIME ZONE 'UTC')::text FROM changes";
+      runSql(session, "ALTER SOURCE changes SET (numeric_time_zone = 'UTC');" + addColumn);
+      assertThat(runSql(session, query)).containsExactly("2026-03-15 10:00:00");
+      runSql(session, "ALTER SOURCE changes SET (numeric_time_zone = 'Asia/Tokyo')");
+      assertThat(runSql(session, query)).containsExactly("2026-03-15 01:00:00");
+      runSql(session, "DROP SOURCE changes");
+    }
+  }
+
+  @Test
   void scansOfOneQueryShareTheirRecords() {
     String query = "SELECT a.v, b.v FROM items a FULL JOIN items b USING (id)";
     assertThat(runSql(session, "EXPLAIN " + query))

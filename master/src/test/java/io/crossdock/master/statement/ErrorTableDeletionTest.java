@@ -85,13 +85,17 @@ class ErrorTableDeletionTest {
     waitForErrors("last");
   }
 
-  @Test
-  @ExpectedFailure("the reasons after the erasure")
-  void erasureOfALookedUpTableCoversTheReasonsThatQuoteIt() {
-    runSql(session, "CREATE TABLE people AS SELECT 7 AS id, 'zoe@example.com' AS code");
-    runSql(
-        session,
-        "CREATE MATERIALIZED VIEW output AS SELECT code::int FROM events JOIN people USING (id)");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "code::int FROM events JOIN people USING (id)",
+        "(code || id)::date FROM events JOIN people USING (id)",
+        "make_date(pin + id, 13, 1) FROM events JOIN people USING (id)",
+        "pin FROM events e JOIN people p ON p.code::int = e.id"
+      })
+  void erasureOfALookedUpTableCoversTheReasonsThatQuoteIt(String query) {
+    runSql(session, "CREATE TABLE people (id, code, pin) AS VALUES (7, 'zoe@example.com', 4710), (8, '9', 0)");
+    runSql(session, "CREATE MATERIALIZED VIEW output AS SELECT " + query);
     broker.appendEvents(7);
     waitUntil(() -> runSql(session, "TABLE output_errors").size() == 1);
     runSql(session, "DELETE FROM people");
@@ -100,7 +104,7 @@ class ErrorTableDeletionTest {
     waitUntil(() -> runSql(session, "TABLE output_errors").size() == 2);
     assertThat(runSql(session, "SELECT reason FROM output_errors"))
         .as("the reasons after the erasure")
-        .noneMatch(reason -> reason.contains("zoe@example.com"));
+        .noneMatch(reason -> reason.contains("zoe") || reason.contains("471"));
   }
 
   @Test

@@ -56,151 +56,117 @@ final class FileLoadTest {
     assertThatThrownBy(() -> runSql(session, sql), "%s", sql).hasMessageContainingAll(messageParts);
   }
 
-  @Test
-  void detectedHeaderWhoseNamesAreNeverSeenNeedsAnOption() throws IOException {
-    Path file = writeFile("Kiel,pending\nUlm,5\nJena,7\n");
-    runSql(session, "CREATE TABLE hubs (name text, dock_count text)");
-    for (String statement :
-        List.of(
-            "INSERT INTO hubs SELECT * FROM read_csv('%s')",
-            "INSERT OVERWRITE hubs WITH f AS (SELECT * FROM read_csv('%s', header => 'auto')) TABLE f",
-            "MERGE INTO hubs USING read_csv('%s') f (a, b) ON false WHEN NOT MATCHED THEN INSERT VALUES (a, b::text)",
-            "CREATE TABLE renamed (a, b) AS SELECT * FROM read_csv('%s')",
-            "SELECT a FROM read_csv('%s') f (a, b)",
-            "WITH f (a, b) AS (SELECT * FROM read_csv('%s')) TABLE f",
-            "SELECT * FROM read_csv('%s', columns => 'name text, dock_count int')")) {
-      assertRefused(statement.formatted(file), "line 1", HEADER_ERROR);
-    }
-    assertThat(runSql(session, "TABLE hubs")).isEmpty();
-  }
-
-  @Test
-  void nameInStatementOrTargetConfirmsDetectedHeader() throws IOException {
-    Path file = writeFile("Hub name,Gates\nUlm,5\n");
-    runSql(session, "CREATE TABLE same_name (\"Hub Name\" text, b int)");
-    runSql(session, "CREATE TABLE other_names (a text, b int)");
-    runSql(session, "INSERT INTO same_name SELECT * FROM read_csv('%s')".formatted(file));
-    for (String query :
-        List.of(
-            "SELECT hub_name, gates FROM read_csv('%s')",
-            "SELECT * FROM read_csv('%s') f WHERE f.gates > 0",
-            "SELECT * FROM read_csv('%s', header => true)")) {
-      runSql(session, "INSERT INTO other_names " + query.formatted(file));
-    }
-    assertThat(runSql(session, "TABLE same_name UNION ALL TABLE other_names"))
-        .containsExactly("Ulm|5", "Ulm|5", "Ulm|5", "Ulm|5");
-    assertThat(runSql(session, "SELECT count(*) FROM read_csv('%s')".formatted(file)))
-        .containsExactly("1");
-  }
-
-  private static List<String> listStatementsThatHideNames(Path file) {
+  /** Returns the row counts that statements of each kind get from a file of two columns. */
+  private static List<String> countRowsByEachStatement(Path file) {
     String source = "read_csv('%s')".formatted(file);
+    runSql(session, "CREATE OR REPLACE TABLE loaded (a text, b text)");
+    runSql(session, "INSERT INTO loaded SELECT x::text, y::text FROM %s f (x, y)".formatted(source));
     return List.of(
-        "SELECT count(*) FROM " + source,
-        "SELECT 1 WHERE EXISTS (SELECT * FROM %s)".formatted(source),
-        "SELECT NULL AS one, NULL AS two WHERE false UNION ALL SELECT * FROM " + source,
-        "COPY (SELECT * FROM %s) TO '%s.out' (FORMAT csv)".formatted(source, file));
+        String.valueOf(runSql(session, "SELECT * FROM " + source).size()),
+        runSql(session, "SELECT count(*) FROM " + source).getFirst(),
+        runSql(session, "SELECT count(*) FROM loaded").getFirst());
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "Kiel,pending\nUlm,5\nJena,6\n",
-        "Kiel,not set\nUlm,2026-03-15\n",
-        "Max,pending\nAnna,5\n",
-        "Kiel,pending\nULM,5\n",
-        "pending,Kiel\n5,Ulm\n"
+        "Team,Wins\nOtters,12\nFalcons,9\n",
+        "Kiel,pending\nUlm,5\nJena,7\n",
+        "城市,% change\n北京,5\n上海,1.5\n",
+        "Day;2024\n15.03.2026;5\n16.03.2026;6\n",
+        "name,active\nAnna,true\nBen,false\n",
+        "Kiel,4\nUlm,5\n",
+        "sep=;\nKiel;1,5\nUlm;2\n",
+        "2026-03-15,\n2026-03-16,7\n",
+        "true,x\nfalse,y\n",
+        "007,x\n012,y\n"
       })
-  void firstRowThatResemblesDataNeedsAnOptionInEveryStatement(String content) throws IOException {
+  void typesDecideTheHeaderInEveryStatement(String content) throws IOException {
+    assertThat(countRowsByEachStatement(writeFile(content))).containsOnly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,city\nAnna,Kiel\n",
+        "Kiel,n/a\nUlm,5\n",
+        "Kiel,\nUlm,5\n",
+        "Kiel,2024\nUlm,2026-03-15\n",
+        ",0\n0,1.5\n1,2.5\n"
+      })
+  void undecidedFirstRowNeedsAnOption(String content) throws IOException {
     Path file = writeFile(content);
-    listStatementsThatHideNames(file).forEach(sql -> assertRefused(sql, HEADER_ERROR));
-    for (String prefix : List.of("", "CREATE TABLE refused AS ", "CREATE VIEW refused AS ")) {
-      assertRefused(prefix + "SELECT * FROM read_csv('%s')".formatted(file), HEADER_ERROR);
-    }
-    assertThat(runSql(session, "SELECT * FROM read_csv('%s', header => true)".formatted(file)))
-        .hasSize((int) content.lines().count() - 1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Kiel,next week\nUlm,2026-03-15\n",
-        "pallet,pending\nbox,5\n",
-        "KIEL,TBD\nULM,5\n",
-        "Kiel,ausstehend\nUlm,5\n",
-        "Kiel,Offen\nKiel,6\n",
-        "Status,Open\nCount,5\n"
-      })
-  void commonNameInRowThatResemblesDataConfirmsNoHiddenHeader(String content) throws IOException {
-    Path file = writeFile(content);
-    listStatementsThatHideNames(file).forEach(sql -> assertRefused(sql, HEADER_ERROR));
-    assertThat(runSql(session, "SELECT * FROM read_csv('%s')".formatted(file))).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "No,名前\n1,太郎\n",
-        "城市,GDP\n北京,5\n",
-        "Model,mpg,cyl,hp\nMazda,21,6,110\n",
-        "Sample,pH\nRiver,7.4\n",
-        "Department,No of employees\nSales,4\n",
-        "suite,passed,failed,skipped\nunit,1,2,0\n",
-        "Project,Open,Closed\nAlpha,4,1\n",
-        "word,frequency\nword,1\n"
-      })
-  void resultThatShowsTheNamesConfirmsAnUnusualHeader(String content) throws IOException {
-    assertThat(runSql(session, "SELECT * FROM read_csv('%s')".formatted(writeFile(content))))
-        .hasSize(1);
-  }
-
-  @Test
-  @ExpectedFailure("the rows of the file.*could not find.*kiel\\|offen")
-  void queryReturnsOrRefusesAFirstRowWithTheWordingOfAHeader() throws IOException {
-    Path file = writeFile("kiel,offen\nUlm,5\n");
-    try {
-      assertThat(runSql(session, "SELECT * FROM read_csv('%s')".formatted(file)))
-          .as("the rows of the file")
-          .containsExactlyInAnyOrder("kiel|offen", "Ulm|5");
-    } catch (QueryException e) {
-      assertThat(e.getSqlState()).isEqualTo(SqlState.BAD_COPY_FILE_FORMAT);
+    for (String items : List.of("*", "count(*)")) {
+      assertRefused("SELECT %s FROM read_csv('%s')".formatted(items, file), HEADER_ERROR);
     }
   }
 
   @Test
-  void firstRowWithoutEvidenceIsTheHeaderOnlyWhereItsNamesAreSeen() throws IOException {
-    Path file = writeFile("Kiel,Offen\nUlm,5\n");
-    String source = "read_csv('%s')".formatted(file);
-    listStatementsThatHideNames(file).forEach(sql -> assertRefused(sql, HEADER_ERROR));
-    runSql(session, "CREATE TABLE open_parcels (hub text, parcels text)");
-    runSql(session, "CREATE VIEW all_columns AS SELECT * FROM " + source);
-    runSql(session, "CREATE VIEW named_column AS SELECT offen AS total FROM " + source);
-    assertRefused("INSERT INTO open_parcels SELECT * FROM all_columns", HEADER_ERROR);
-    assertRefused("SELECT count(*) FROM all_columns", HEADER_ERROR);
-    assertRefused("COPY all_columns TO '%s.out'".formatted(file), HEADER_ERROR);
-    assertThat(runSql(session, "TABLE all_columns")).containsExactly("Ulm|5");
-    assertThat(runSql(session, "SELECT count(*) FROM named_column")).containsExactly("1");
-    runSql(session, "COPY all_columns TO '%s.out' (FORMAT csv, HEADER)".formatted(file));
-    runSql(session, "COPY all_columns TO '%s.out' (FORMAT parquet)".formatted(file));
+  void typesOrNamesOfATargetDecideTheHeader() throws IOException {
+    runSql(session, "CREATE TABLE hubs (name text, gates int)");
+    runSql(session, "CREATE TABLE cities (name text, city text)");
+    String copy = "COPY %s FROM '%s' (FORMAT csv, HEADER auto)";
+    for (String content : List.of("Lager,Tore\nUlm,5\n", "Ulm,5\n")) {
+      runSql(session, copy.formatted("hubs", writeFile(content)));
+    }
+    runSql(session, copy.formatted("cities", writeFile("Name,City\nAnna,Kiel\n")));
+    assertRefused(copy.formatted("cities", writeFile("Ben,Ulm\nAnna,Kiel\n")), HEADER_ERROR);
+    assertThat(runSql(session, "TABLE hubs")).containsExactly("Ulm|5", "Ulm|5");
+    assertThat(runSql(session, "TABLE cities")).containsExactly("Anna|Kiel");
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "hub,gates\nulm,5\n",
-        "hub,pending\nUlm,5\n",
-        "Fahrer,WeightKg\nAnna,5\n",
-        "Name,age\nAnna,5\n",
-        "lager,bestand\nUlm,5\n",
-        "Lager,Bestand\nULM7,5\n",
-        "Soll,Haben\n4,5\n",
-        "a,b\n1,x\n"
-      })
-  void ordinaryHeaderNeedsNoOption(String content) throws IOException {
-    Path file = writeFile(content);
-    listStatementsThatHideNames(file).forEach(sql -> runSql(session, sql));
-    assertThat(Files.readString(Path.of(file + ".out")))
-        .isEqualTo(content.substring(content.indexOf('\n') + 1));
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          csv # amount\\n1.5\\n12345678901234567.89 # numeric|12345678901234567.89
+          csv # id;amount\\n1;1.234.567.890.123.456,78 # numeric|1234567890123456.78
+          json # {"amount": 1.5}{"amount": 12345678901234567.89} # numeric|12345678901234567.89
+          csv # amount\\n0.10000000000000001\\n0.30000000000000004 # double precision|0.30000000000000004
+          csv # amount\\n1.000000000000000056e-01 # double precision|0.1
+          """)
+  void inferredTypeKeepsAllDigits(String format, String content, String expected) throws IOException {
+    assertThat(
+            runSql(
+                session,
+                "SELECT pg_typeof(max(amount))::text, max(amount)::text FROM read_%s('%s')"
+                    .formatted(format, writeFile(content.replace("\\n", "\n")))))
+        .containsExactly(expected);
+  }
+
+  @Test
+  void valueThatTheInferredTypeWouldRoundIsRefused() throws IOException {
+    String value = "1234567.8901234567891";
+    Path csv = writeFile("v\n" + "1.5\n".repeat(20_001) + value + "\n");
+    Path json = writeFile("{\"v\":1.5}\n".repeat(20_001) + "{\"v\":" + value + "}\n");
+    assertRefused("SELECT sum(v) FROM read_csv('%s')".formatted(csv), value, "columns");
+    assertRefused("SELECT sum(v) FROM read_json('%s')".formatted(json), value, "columns");
+
+    for (String exact : List.of("9007199254740993", "12345678901234567.89")) {
+      Path files = Files.createTempDirectory(directory, "numbers");
+      String copy = "COPY (SELECT %s AS v) TO '%s.parquet' (FORMAT parquet)";
+      runSql(session, copy.formatted("1.5::float8", files.resolve("a")));
+      runSql(session, copy.formatted("9007199254740992", files.resolve("b")));
+      String query = "SELECT v::text FROM read_parquet('%s')".formatted(files);
+      assertThat(runSql(session, query)).containsExactlyInAnyOrder("1.5", "9.007199254740992e+15");
+      runSql(session, copy.formatted(exact, files.resolve("c")));
+      assertRefused(query, exact, "would be rounded");
+    }
+  }
+
+  @Test
+  void copyRefusesAMisspeltJsonKey() throws IOException {
+    runSql(session, "CREATE TABLE parcels (id int, weight int)");
+    String misspelt = "{\"id\":1,\"wieght\":5}\n";
+    String copy = "COPY parcels %s FROM '%s' (FORMAT json)";
+    for (String content : List.of(misspelt, "[" + misspelt + "]")) {
+      assertRefused(copy.formatted("", writeFile(content)), "line 1", "wieght", "\"weight\"");
+    }
+    runSql(session, copy.formatted("(id)", writeFile(misspelt)));
+    runSql(session, copy.formatted("", writeFile("{\"id\":2}\n")));
+    runSql(session, copy.formatted("", writeFile(misspelt + "{\"Weight\":3}\n")));
+    assertThat(runSql(session, "SELECT count(*), sum(weight) FROM parcels")).containsExactly("4|3");
   }
 
   @Test

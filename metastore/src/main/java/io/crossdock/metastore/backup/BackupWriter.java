@@ -1,5 +1,9 @@
 package io.crossdock.metastore.backup;
 
+import io.crossdock.metastore.catalog.Relation;
+import java.util.concurrent.ConcurrentSkipListSet;
+import static java.util.Objects.requireNonNull;
+import io.crossdock.metastore.stream.StreamOptions;
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.TableFileKind;
@@ -78,6 +82,8 @@ public final class BackupWriter {
           "takeover_intents",
           "worker_clocks");
 
+  private static final String EXTERNAL_FILES = "external_files";
+
   /** {@code copiedFileCount} excludes the files that an earlier backup has copied. */
   public record Result(
       String manifestLocation, int fileCount, long copiedFileCount, long copiedBytes) {}
@@ -88,6 +94,12 @@ public final class BackupWriter {
   private final List<String> roots;
   private final String manifestLocation;
   private final String fileDirectory;
+  private final boolean omitsExternalFiles;
+  private final Map<String, String> tableNamesByDirectory = new HashMap<>();
+
+  /** The locations of the required files that name a file outside the warehouse. */
+  private final NavigableSet<String> externalReferrers = new ConcurrentSkipListSet<>();
+
   private final Map<String, CopiedFile> earlierFiles = new ConcurrentHashMap<>();
   private final Map<String, CopiedFile> files = new ConcurrentHashMap<>();
 
@@ -99,7 +111,9 @@ public final class BackupWriter {
       TableStore tableStore,
       Cancellation cancellation,
       List<String> roots,
-      String manifestLocation) {
+      String manifestLocation,
+      boolean omitsExternalFiles) {
+    this.omitsExternalFiles = omitsExternalFiles;
     this.blobStore = blobStore;
     this.tableStore = tableStore;
     this.cancellation = cancellation;
@@ -110,12 +124,15 @@ public final class BackupWriter {
 
   public static Result writeBackup(
       String location,
+      Map<String, String> options,
       MasterConfig config,
       MetadataLog log,
       SnapshotPins pins,
       BlobStore blobStore,
       TableStore tableStore,
       Cancellation cancellation) {
+    StreamOptions.checkOptionNames(options, Set.of(EXTERNAL_FILES));
+    boolean omitsExternalFiles = StreamOptions.parseSwitch(options, EXTERNAL_FILES, "fail", "omit");
     if (!(location.startsWith("/") || BlobStores.isRemote(location))
         || FileLocations.isInside(location, config.warehouseLocation())
         || BackupManifest.listDirectories(location).stream()
@@ -152,7 +169,7 @@ public final class BackupWriter {
               tableStore,
               cancellation,
               listRoots(snapshot, config),
-              BackupManifest.buildLocation(location, snapshot.getIndex()));
+              BackupManifest.buildLocation(location, snapshot.getIndex()), omitsExternalFiles);
       Optional<String> earlierLocation = BackupManifest.findLatest(blobStore, location);
       if (earlierLocation.isPresent()) {
         // A concurrent backup can have a later snapshot than this one.
@@ -180,6 +197,23 @@ public final class BackupWriter {
       BackgroundUpdates.startUpdates(
           log, List.of(transaction -> transaction.remove(DurablePin.KEYSPACE, pinKey)));
     }
+  }
+
+  /** Throws 55000 if a copied manifest names a file outside the warehouse. */
+  private void checkNoExternalFiles() {
+    if (omitsExternalFiles || externalReferrers.isEmpty()) {
+      return;
+    }
+    Set<String> tableNames = new TreeSet<>();
+    tableNamesByDirectory.forEach((directory, name) -> {
+      if (!externalReferrers.subSet(directory + '/', directory + (char) ('/' + 1)).isEmpty()) {
+        tableNames.add(name);
+      }
+    });
+    throw new QueryException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the backup would lack the original files of add_files or register_table in the tables %s; copy them into the warehouse with system.rewrite_data_files(table, true) and system.expire_snapshots(table), or back them up separately and add WITH (%s = 'omit')"
+            .formatted(tableNames, EXTERNAL_FILES));
   }
 
   private static MetadataSnapshot omitTemporaryTables(MetadataSnapshot snapshot) {
@@ -210,6 +244,11 @@ public final class BackupWriter {
           Files.createDirectories(Path.of(location)), PosixFilePermissions.fromString("rwx------"));
     }
     claimLocation(location, clusterId);
+    for (Relation relation : RequiredFiles.streamRelations(snapshot).toList()) {
+      if (relation.directory() != null) {
+        tableNamesByDirectory.put(relation.directory(), relation.getQualifiedName());
+      }
+    }
     Map<String, TableFileKind> currentVersions = new HashMap<>();
     RequiredFiles.streamTableVersions(snapshot)
         .forEach(version -> currentVersions.put(version, TableFileKind.METADATA));
@@ -371,7 +410,14 @@ public final class BackupWriter {
           Optional<String> path = BackupManifest.findPath(roots, entry.getKey());
           try {
             if (path.isPresent()) {
-              references.putAll(copyFile(entry.getKey(), path.get(), entry.getValue(), isRequired));
+              Map<String, TableFileKind> found =
+                  copyFile(entry.getKey(), path.get(), entry.getValue(), isRequired);
+              references.putAll(found);
+              if (isRequired
+                  && found.keySet().stream()
+                      .anyMatch(file -> BackupManifest.findPath(roots, file).isEmpty())) {
+                externalReferrers.add(entry.getKey());
+              }
             }
           } catch (NoSuchFileException e) {
             if (isRequired || blobStore.findInfo(entry.getKey()).isPresent()) {
@@ -379,6 +425,7 @@ public final class BackupWriter {
             }
           }
         });
+    checkNoExternalFiles();
     copyReachableFiles(
         Maps.filterValues(references, kind -> kind != TableFileKind.METADATA), isRequired);
     copyReachableFiles(

@@ -59,6 +59,7 @@ public final class StreamOptions {
                 BOOTSTRAP_SERVERS,
                 TOPIC,
                 EventFormat.DATE_ORDER,
+                EventFormat.NUMERIC_TIME_ZONE,
                 "sasl_username",
                 "sasl_password",
                 StartupOptions.MODE,
@@ -113,6 +114,8 @@ public final class StreamOptions {
             Set.of(
                 PARALLELISM,
                 CHECKPOINT_INTERVAL,
+                EventFormat.NUMERIC_TIME_ZONE,
+                SourceEncoding.TOMBSTONE_ORDER,
                 SourceEncoding.DECIMAL_HANDLING_MODE,
                 SourceEncoding.BINARY_HANDLING_MODE,
                 SourceEncoding.ON_UNSUPPORTED_CHANGE,
@@ -121,7 +124,29 @@ public final class StreamOptions {
     options.putAll(EventFormat.addUnitCheck(changes));
     SourceDefinition changed = source.withOptions(options);
     checkAlterableOptions(changed);
+    if (changes.keySet().stream().anyMatch(EventFormat::isUnitOption)) {
+      checkNumericTimeZone(changed);
+    }
     return changed;
+  }
+
+  /** Throws 22023 if the numbers of a column can count in UTC or in the source's other zone. */
+  public static void checkNumericTimeZone(SourceDefinition source) {
+    EventFormat format = EventFormat.parseOptions(source.options());
+    SourceEncoding encoding = SourceEncoding.parseOptions(source.options());
+    if (encoding.envelope() != SourceEncoding.Envelope.DEBEZIUM
+        || encoding.registryUrl() != null
+        || format.zone().equals(ZoneOffset.UTC)
+        || source.options().containsKey(EventFormat.NUMERIC_TIME_ZONE)) {
+      return;
+    }
+    for (DataType.Field column : source.columns()) {
+      if (format.hasLocalNumbers(column) && !source.metadataColumns().containsKey(column.name())) {
+        throw createInvalid(
+            "a number in the TIMESTAMPTZ column \"%1$s\" can count from 1970 in UTC, or be a local time in %2$s; set the option %3$s to 'UTC' or '%2$s'"
+                .formatted(column.name(), format.zone(), EventFormat.NUMERIC_TIME_ZONE));
+      }
+    }
   }
 
   private static void checkAlterableOptions(SourceDefinition source) {

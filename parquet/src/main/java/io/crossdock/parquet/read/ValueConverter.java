@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Converts stored values to the SQL type that a scan requests, which may be wider than the file's.
  */
 final class ValueConverter {
+  private static final int DOUBLE_EXACT_DIGITS = 15;
   private static final int JULIAN_EPOCH_DAY = 2_440_588;
   private static final int INT128_BYTES = 16;
 
@@ -136,12 +137,26 @@ final class ValueConverter {
     }
   }
 
+  /** A fraction is exact if it is the shortest spelling of its double. */
+  private static double convertExactly(BigDecimal number) {
+    double nearest = number.doubleValue();
+    if (number.precision() > DOUBLE_EXACT_DIGITS
+        && new BigDecimal(nearest).compareTo(number) != 0
+        && (number.scale() <= 0 || BigDecimal.valueOf(nearest).compareTo(number) != 0)) {
+      throw new QueryException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "value %s would be rounded, because other files have its column as floating point; read these files separately, and cast the column"
+              .formatted(number.toPlainString()));
+    }
+    return nearest;
+  }
+
   private static FlatVector castNumbers(FlatVector values, FlatVector result) {
     result.clear();
     for (int i = 0; i < values.getSize(); i++) {
       BigDecimal number = ScalarValue.readRow(values, i).toBigDecimal(values.getType());
       if (result instanceof DoubleVector doubles) {
-        doubles.appendDouble(number.doubleValue());
+        doubles.appendDouble(convertExactly(number));
       } else if (result.getType().isUnconstrainedNumeric()) {
         // The column pads a value that has no exact copy.
         Decimals.appendBigDecimal(result, number.stripTrailingZeros());

@@ -1,5 +1,7 @@
 package io.crossdock.sqltests.stream;
 
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
@@ -102,8 +104,9 @@ class DeletedKeyErasureTest {
     }
   }
 
-  @Test
-  void acceptsOlderChangesOfNewKeysWithTheSamePartitioning(@TempDir Path directory)
+  @ParameterizedTest
+  @ValueSource(ints = {0b110, 0b1001, 0})
+  void acceptsOlderChangesOfNewKeysOnlyWithTheSamePartitioning(int partitioning, @TempDir Path directory)
       throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
       SimulatedOutput view = job.createOutput("totals", ORIGIN_QUERY, SimulatedJob.VIEW);
@@ -119,11 +122,7 @@ class DeletedKeyErasureTest {
       assertThat(view.readErrors()).isEmpty();
 
       // An erased key can move with another partitioner, another format, or an unknown one.
-      commitChanges(job, 0, 1000, 1, 20, false, new Origin(0, 0b110));
-      commitChanges(job, 1000, 2000, 1, 20, false, new Origin(0, 0b1001));
-      commitChanges(job, 2000, 3000, 1, 20, false, new Origin(0, 0));
-      assertThat(view.readRows()).isEqualTo(job.runQuery(ORIGIN_QUERY));
-      assertThat(view.readErrors()).hasSize(3000);
+      assertUndecided(() -> commitChanges(job, 0, 1000, 1, 20, false, new Origin(0, partitioning)));
     }
   }
 
@@ -167,9 +166,10 @@ class DeletedKeyErasureTest {
         view.restoreCheckpoint(1, false, true, TIME);
         job.commitStep(Map.of(), TIME);
       }
-      commitChanges(job, 0, endKey, 1, 20, false);
+      commitChanges(job, 200, 300, 1, 20, false);
       assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
-      assertThat(view.readErrors()).hasSize(300);
+      assertThat(view.readErrors()).hasSize(100);
+      assertUndecided(() -> commitChanges(job, 100, 200, 1, 20, false));
     }
   }
 
@@ -257,18 +257,18 @@ class DeletedKeyErasureTest {
   }
 
   @Test
-  @ExpectedFailure("the view after older changes of new keys")
-  void acceptsOlderChangesOfNewKeysWithoutFingerprints(@TempDir Path directory) throws IOException {
+  void failsAtOlderChangesOfNewKeysWithoutFingerprints(@TempDir Path directory) throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
       SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
       commitChanges(job, 0, 3000, 0, 30, true);
       view.setNodeSecret(null);
       view.restoreCheckpoint(1, false, true, TIME);
-      commitChanges(job, 3000, 4000, 1, 20, false);
-      assertThat(view.readRows())
-          .as("the view after older changes of new keys")
-          .isEqualTo(job.runQuery(QUERY));
+      assertUndecided(() -> commitChanges(job, 3000, 4000, 1, 20, false));
     }
+  }
+
+  private static void assertUndecided(ThrowingCallable commit) {
+    assertThatThrownBy(commit).hasMessageContainingAll("a backdated record can have a new key", "SWAP");
   }
 
   /** A topic that is created again, or a truncated log, repeats offsets. */

@@ -103,13 +103,12 @@ public final class SqlPlanner {
       List<TableColumn> tableColumns,
       List<String> columnNames,
       List<Literal> parameters) {
-    List<String> targetNames = tableColumns.stream().map(TableColumn::name).toList();
     return createPlan(
         query.sql(),
         parameters,
         (converter, analyzer) ->
             converter.convertInsert(
-                analyzer.analyzeInsert(query, targetNames), tableColumns, columnNames));
+                analyzer.analyzeQuery(query), tableColumns, columnNames));
   }
 
   /**

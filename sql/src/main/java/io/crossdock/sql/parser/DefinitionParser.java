@@ -532,7 +532,7 @@ final class DefinitionParser {
     return statementParser.parseQuery().renameColumns(columnNames);
   }
 
-  private Map<String, String> parseOptions() throws ParseException {
+  Map<String, String> parseOptions() throws ParseException {
     Map<String, String> options = new LinkedHashMap<>();
     parseOptionList(false).forEach(option -> options.put(option.name(), option.value()));
     return options;

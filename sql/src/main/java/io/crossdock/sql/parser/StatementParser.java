@@ -256,7 +256,7 @@ final class StatementParser {
           cursor.parseIdentifier(),
           cursor.acceptTokens("for", "timestamp") ? cursor.parseString() : null);
     } else if (cursor.acceptTokens("backup", "to")) {
-      return new Statement.Backup(cursor.parseString());
+      return new Statement.Backup(cursor.parseString(), new DefinitionParser(cursor, this).parseOptions());
     } else if (cursor.acceptTokens("wait", "for", "job")) {
       return new Statement.WaitForJob(cursor.parseIdentifier());
     } else if (cursor.acceptTokens("cancel", "job")) {

@@ -37,7 +37,6 @@ public final class QueryAnalyzer {
 
   private final RelationResolver resolver;
   private final Map<String, ResolvedRelation> relations = new HashMap<>();
-  private final DetectedHeaders detectedHeaders;
 
   private final Function<RelNode, DataType> typeDeriver;
   private final int viewDepth;
@@ -45,42 +44,26 @@ public final class QueryAnalyzer {
 
   /** {@code typeDeriver} returns the type of a query's only column, which {@code (row).*} needs. */
   public QueryAnalyzer(RelationResolver resolver, Function<RelNode, DataType> typeDeriver) {
-    this(resolver, typeDeriver, 0, new DetectedHeaders());
+    this(resolver, typeDeriver, 0);
   }
 
   private QueryAnalyzer(
       RelationResolver resolver,
       Function<RelNode, DataType> typeDeriver,
-      int viewDepth,
-      DetectedHeaders detectedHeaders) {
-    this.detectedHeaders = detectedHeaders;
+      int viewDepth) {
     this.typeDeriver = typeDeriver;
     this.resolver = resolver;
     this.viewDepth = viewDepth;
   }
 
   public AnalyzedQuery analyzeQuery(ParsedQuery parsed) {
-    AnalyzedQuery query = analyzeTree(TextParser.parseQuery(parsed));
-    detectedHeaders.checkQuery(
-        () -> TextParser.parseQuery(parsed),
-        parsed.hidesColumnNames() ? List.of() : query.columnNames());
-    return query;
-  }
-
-  /** Analyzes the query of an INSERT into the columns {@code targetNames}. */
-  public AnalyzedQuery analyzeInsert(ParsedQuery parsed, List<String> targetNames) {
-    AnalyzedQuery query = analyzeTree(TextParser.parseQuery(parsed));
-    detectedHeaders.checkWrite(() -> TextParser.parseQuery(parsed), targetNames);
-    return query;
+    return analyzeTree(TextParser.parseQuery(parsed));
   }
 
   /** {@code target} is the statement's table, with its schema. */
   public AnalyzedRowChange analyzeRowChange(String sql, QualifiedName target) {
     RowChange change = TextParser.parseRowChange(sql);
     RelNode root = analyzeTree(change.createScopeQuery(target)).root();
-    detectedHeaders.checkWrite(
-        () -> TextParser.parseRowChange(sql).createScopeQuery(target),
-        resolveRelation(new TableReference.Named(target).toIdentifier().getSimple()).columnNames());
     return new AnalyzedRowChange(change, root);
   }
 
@@ -162,7 +145,6 @@ public final class QueryAnalyzer {
                     Map<String, String> options) ->
                 resolver.resolveFiles(functionName, pattern, options);
           };
-      detectedHeaders.addRelation(relation);
       resolved =
           switch (relation) {
             case Relation.Scan scan ->
@@ -185,12 +167,8 @@ public final class QueryAnalyzer {
           "view \"%s\" is recursive or nested more than %d levels deep"
               .formatted(identifier.replace('\0', '.'), MAX_VIEW_DEPTH));
     }
-    // The operations select each column by name, which confirms no header.
-    detectedHeaders.addView(() ->
-        TextParser.parseQuery(
-            new ParsedQuery(view.query().sql(), view.query().isTableName(), List.of())));
     AnalyzedQuery query =
-        new QueryAnalyzer(view.resolver(), typeDeriver, viewDepth + 1, detectedHeaders)
+        new QueryAnalyzer(view.resolver(), typeDeriver, viewDepth + 1)
             .analyzeTree(TextParser.parseQuery(view.query()));
     return new ResolvedRelation(view, query.columnNames(), query);
   }

@@ -74,6 +74,7 @@ final class StagePipeline implements AutoCloseable {
   private final boolean canExpire;
   private final boolean hasOriginColumn;
   private final boolean readsCheckpointId;
+  private final boolean canQuoteLookup;
   private final TaskContext context;
   private final JoinTables joinTables;
   private final IsolatingPipeline operators;
@@ -93,6 +94,7 @@ final class StagePipeline implements AutoCloseable {
     outputIndexes = IntStream.range(0, stage.transform().getOutputColumns().size()).toArray();
     isWeighted = stage.hasWeightedHead();
     readsCheckpointId = stage.readsCheckpointId();
+    canQuoteLookup = LookupErrors.canQuoteLookup(stage.transform());
     appendsRows = spec.plan().isFinal(stage) && !spec.maintainsTable(stage);
     context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
     for (JobGraph.Edge edge : job.getGraph().getEdges(node)) {
@@ -235,7 +237,7 @@ final class StagePipeline implements AutoCloseable {
   CompletableFuture<StreamReport.AppendedFiles> endInterval(StepQueue steps) {
     IntervalFiles output = requireNonNull(files);
     for (String message : joinTables.takeNewOmissions()) {
-      output.errors().addRowError(OMITTED_ROW_PAYLOAD, message, 1);
+      output.errors().addRowError(OMITTED_ROW_PAYLOAD, LookupErrors.removeValues(message), 1);
     }
     receivers.forEach(
         receiver -> receiver.sender().addBarrierSteps(interval.checkpointId(), steps));
@@ -354,7 +356,7 @@ final class StagePipeline implements AutoCloseable {
 
     @Override
     public void onError(int inputRow, String reason) {
-      errorHandler.onError(inputRow, reason);
+      errorHandler.onError(inputRow, canQuoteLookup ? LookupErrors.removeValues(reason) : reason);
     }
 
     /** One event can have rows in several windows, of which retention has deleted only some. */
@@ -365,7 +367,7 @@ final class StagePipeline implements AutoCloseable {
         expiredInputs.and(lateInputs);
       }
       expiredInputs.stream()
-          .forEach(inputRow -> onError(inputRow, receivers.getFirst().format().getExpiryReason()));
+          .forEach(inputRow -> errorHandler.onError(inputRow, receivers.getFirst().format().getExpiryReason()));
     }
 
     private RowBatch removeExpiredRows(

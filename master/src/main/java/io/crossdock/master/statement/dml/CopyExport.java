@@ -99,7 +99,7 @@ public final class CopyExport {
     boolean hasHeader = format.header() != TextFormat.Header.FALSE;
     try (StatementResult result =
         queryExecutor.apply(
-            hasHeader || isParquet ? copy.query() : copy.query().hideColumnNames())) {
+            copy.query())) {
       if (isBinary) {
         return client.get().sendBinaryRows(result, scope.settings().getTimeZone());
       } else if (copy.path() == null) {

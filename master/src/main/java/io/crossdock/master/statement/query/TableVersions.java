@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.metastore.catalog.MisdatedPeriod;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.ConcurrentCalls;
@@ -131,6 +132,10 @@ public final class TableVersions {
       return getBySnapshotId(value);
     }
     Instant time = Instant.EPOCH.plus(value, ChronoUnit.MICROS);
+    MisdatedPeriod.checkTime(
+        scope.services().context().log().getLocalSnapshot(),
+        versions.stream().map(version -> version.point().validFrom()).toList(),
+        time);
     // Versions overlap after a commit by a clock that was ahead; the later one was current.
     return getFirst(
         versions.reversed(), point -> point.isValidAt(time), "that was current at " + time);

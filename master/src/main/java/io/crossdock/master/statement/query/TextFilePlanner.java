@@ -64,8 +64,7 @@ public final class TextFilePlanner {
             PartitionDirectories.inferColumns(pattern, files, columns));
     return new Relation.Scan(
         redactsErrors ? source.withRedactedErrors() : source,
-        Stream.concat(columns.stream(), source.partitionColumns().stream()).toList(),
-        sampler.findHeaderEvidence());
+        Stream.concat(columns.stream(), source.partitionColumns().stream()).toList());
   }
 
   /** Returns the format with which COPY reads all files of {@code pattern} alike. */

@@ -76,6 +76,7 @@ final class SourceDeclarations {
       source = addColumn(source, column);
     }
     StreamOptions.checkSourceOptions(source.withOptions(create.options()));
+    StreamOptions.checkNumericTimeZone(source);
     return source;
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.streaming.offset.SchemaRecorder;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -43,6 +44,7 @@ public final class StagedStatement {
   private final MasterContext master;
   private final TopicInspector topics;
   private final RestartThrottle restartThrottle;
+  private final SchemaRecorder schemaRecorder;
   private final CopiedTables copiedTables;
   private final String newObjectId;
   private final PublicationWait publicationWait;
@@ -59,6 +61,7 @@ public final class StagedStatement {
     this.master = master;
     topics = streams.getTopicInspector();
     restartThrottle = streams.getRestartThrottle();
+    schemaRecorder = streams.getSchemaRecorder();
     this.copiedTables = copiedTables;
     newObjectId = master.ownership().generateJobId();
     publicationWait = new PublicationWait(master.log());
@@ -134,6 +137,7 @@ public final class StagedStatement {
   SourceDefinition resolveOffsets(SourceDefinition source) {
     if (startupOptions == null) {
       startupOptions = StartupOffsets.resolveOptions(source, topics);
+      schemaRecorder.startRecording(newObjectId, source);
     }
     Map<String, String> options = new TreeMap<>(source.options());
     options.putAll(startupOptions);

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metastore.stream.SourceSchemas;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -76,7 +77,14 @@ final class StartOffsetValidator {
    */
   void startOutput(List<SourceInput> inputs) {
     for (SourceInput input : inputs) {
-      StreamCatalog.putStartOffsets(transaction, input, readStartOffsets(input));
+      SourceOffsets start = readStartOffsets(input);
+      StreamCatalog.putStartOffsets(
+          transaction,
+          input,
+          new SourceOffsets(
+              start.topicId(),
+              start.positions(),
+              SourceSchemas.listFingerprints(transaction.getSnapshot(), input.sourceId(), start.topicId())));
     }
   }
 

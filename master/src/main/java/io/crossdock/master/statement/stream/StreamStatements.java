@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metastore.stream.SourceSchemas;
 import io.crossdock.metastore.stream.PlanDefect;
 import static java.util.Objects.requireNonNull;
 
@@ -229,7 +230,9 @@ final class StreamStatements {
   private void addSourceColumn(QualifiedName name, Statement.ColumnDefinition column) {
     String sourceId = getRelation(name, ObjectKind.SOURCE).id();
     SourceDefinition source = transaction.get(StreamCatalog.SOURCES, sourceId).orElseThrow();
-    StreamJobs.updateSource(transaction, sourceId, SourceDeclarations.addColumn(source, column));
+    SourceDefinition changed = SourceDeclarations.addColumn(source, column);
+    StreamOptions.checkNumericTimeZone(changed);
+    StreamJobs.updateSource(transaction, sourceId, changed);
   }
 
   private void setSourceOptions(QualifiedName name, Map<String, String> changes) {
@@ -273,6 +276,7 @@ final class StreamStatements {
         "source " + source.name(), spec -> spec.sourceIds().contains(source.id()), isCascade);
     Relations.dropRelation(transaction, source);
     transaction.remove(StreamCatalog.SOURCES, source.id());
+    transaction.remove(SourceSchemas.KEYSPACE, source.id());
     removeJob(source.id());
   }
 
@@ -484,6 +488,7 @@ final class StreamStatements {
   }
 
   private void skipMissingOffsets(SourceInput input) {
+    transaction.remove(SourceSchemas.KEYSPACE, input.sourceId());
     SourceOffsets offsets = StreamCatalog.getOffsets(transaction, input);
     SourceDefinition source =
         transaction.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow();

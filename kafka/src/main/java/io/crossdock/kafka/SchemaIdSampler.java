@@ -1,9 +1,6 @@
-package io.crossdock.connectors.kafka;
+package io.crossdock.kafka;
 
-import io.crossdock.connectors.schema.SchemaRegistry;
-import io.crossdock.kafka.KafkaClients;
-import io.crossdock.plan.SourceDefinition;
-import io.crossdock.plan.stream.KafkaSettings;
+import java.util.HashMap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -18,8 +15,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
-/** Finds schema ids of a topic for a reader whose own records have none that the registry knows. */
-final class SchemaIdSampler {
+/** Finds schema ids of a topic, which can confirm its registry. */
+public final class SchemaIdSampler {
   private static final int MAX_ID_COUNT = 16;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -27,13 +24,13 @@ final class SchemaIdSampler {
   private SchemaIdSampler() {}
 
   /** Returns ids of the first values of each partition. Blocks. */
-  static Set<Integer> sampleSchemaIds(SourceDefinition source, int partitionCount) {
-    Map<String, Object> properties = KafkaSettings.createConsumerProperties(source);
+  public static Set<Integer> sampleSchemaIds(Map<String, Object> consumerProperties, String topic, int partitionCount) {
+    Map<String, Object> properties = new HashMap<>(consumerProperties);
     properties.put("auto.offset.reset", "earliest");
     properties.put("max.partition.fetch.bytes", 64 << 10);
     List<TopicPartition> partitions =
         IntStream.range(0, partitionCount)
-            .mapToObj(id -> new TopicPartition(KafkaSettings.getTopic(source), id))
+            .mapToObj(id -> new TopicPartition(topic, id))
             .toList();
     Set<Integer> schemaIds = new LinkedHashSet<>();
     KafkaConsumer<ByteBuffer, ByteBuffer> consumer =
@@ -46,7 +43,7 @@ final class SchemaIdSampler {
       while (consumer.paused().size() < partitionCount && System.nanoTime() - deadlineNanos < 0) {
         ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL_TIMEOUT);
         for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-          int schemaId = SchemaRegistry.findSchemaId(record.value());
+          int schemaId = RegistryClient.findSchemaId(record.value());
           if (schemaId > 0 && schemaIds.size() < MAX_ID_COUNT) {
             schemaIds.add(schemaId);
           }
