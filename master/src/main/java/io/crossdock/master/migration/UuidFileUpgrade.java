@@ -99,6 +99,7 @@ public final class UuidFileUpgrade implements AutoCloseable {
       } else {
         transaction.stageChange(view -> checkNotInUse(view, current));
         new StatementExecutor(services, transaction)
+            .getWriteRunner()
             .rewriteFiles(
                 "-- Rewrite the files with UUID bounds of " + table.getQualifiedName(),
                 new FileRewrite(name, locations),

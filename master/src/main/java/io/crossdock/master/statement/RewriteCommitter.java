@@ -75,6 +75,7 @@ public record RewriteCommitter(QualifiedName tableName, boolean yieldsToRowChang
               .toList();
       if (!liveLocations.isEmpty()) {
         new StatementExecutor(services, transaction)
+            .getWriteRunner()
             .rewriteFiles(sql, new FileRewrite(tableName, liveLocations), scope, cancellation);
         String tableId = scope.getWritableTable(tableName).id();
         transaction.stageChange(view -> {
