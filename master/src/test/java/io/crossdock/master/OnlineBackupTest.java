@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
@@ -219,6 +220,7 @@ class OnlineBackupTest {
           };
       BackupWriter.writeBackup(
           directory.resolve("backup").toString(),
+Map.of(),
           TestConfigs.buildConfig(
               "master-1",
               TestConfigs.allocateAddresses(List.of("master-1")),

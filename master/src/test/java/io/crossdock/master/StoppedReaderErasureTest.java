@@ -1,5 +1,7 @@
 package io.crossdock.master;
 
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,20 +74,17 @@ final class StoppedReaderErasureTest {
       assertThat(runSql(analyst, "TABLE doubled; TABLE ratios; TABLE ratios_errors"))
           .containsExactly("4", "2", "2");
 
-      runEach(
-          admin,
-          "PAUSE JOB contacts",
-          "DELETE FROM customers",
-          "CALL system.expire_snapshots('customers')");
-      assertThat(admin.drainNotices())
-          .singleElement()
-          .asString()
-          .contains("public.contacts", "keeps");
-      runEach(admin, "CALL system.expire_snapshots('sandbox.doubled')");
-      assertThat(admin.drainNotices())
-          .singleElement()
-          .asString()
-          .contains("public.contacts is stopped");
+      runEach(admin, "PAUSE JOB contacts", "DELETE FROM customers");
+      String expiry = "CALL system.expire_snapshots('customers')";
+      String snapshots = "SELECT count(*) FROM \"customers$snapshots\"";
+      assertSqlState(admin, "INSERT INTO customers VALUES (9, 'f');" + expiry, "55006");
+      assertThat(runSql(admin, snapshots)).containsExactly("3");
+      assertThatThrownBy(() -> runSql(admin, expiry))
+          .hasMessageContainingAll("erased rows can remain", "public.contacts", "keeps");
+      assertThat(runSql(admin, snapshots)).containsExactly("1");
+      assertThatThrownBy(() -> runSql(admin, "CALL system.expire_snapshots('sandbox.doubled')"))
+          .hasMessageContaining("public.contacts is stopped");
+      runEach(admin, "RESUME JOB contacts", expiry);
     }
   }
 

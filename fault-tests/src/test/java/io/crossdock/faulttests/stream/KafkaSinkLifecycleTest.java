@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.stream;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.testing.ExpectedFailure;
@@ -67,7 +68,7 @@ class KafkaSinkLifecycleTest {
   }
 
   @Test
-  void dropOfARunningSinkWaitsOnlyForItsEarlierMessages() throws Exception {
+  void dropDoesNotCommitIfItsSinkHasSinceCommittedMessages() throws Exception {
     fixture.createSource("pulses", 1, "v INTEGER");
     SinkTopic topic = new SinkTopic(fixture, "busy", 1);
     fixture.executeSql(topic.formatCreateSink("SELECT v FROM pulses"));
@@ -78,11 +79,9 @@ class KafkaSinkLifecycleTest {
       statement.execute("BEGIN; DROP SINK busy");
       // The commit meets a message that no publication can remove.
       loseProgress("busy", "pulses");
-      statement.execute("COMMIT");
+      assertThatThrownBy(() -> statement.execute("COMMIT")).hasMessageContaining("has not published");
     }
-    fixture.assertRows("SELECT name FROM system.streams WHERE name = 'busy'");
-    assertThat(topic.readPublishedRecords()).hasSize(1);
-    fixture.assertRefused(topic.formatCreateSink("SELECT v FROM pulses", RESUME), "0A000");
+    fixture.assertRows("SELECT state FROM system.streams WHERE name = 'busy'", "failed");
   }
 
   @Test
@@ -103,22 +102,22 @@ class KafkaSinkLifecycleTest {
 
   @Test
   void dropPausesARunningSinkUntilItsTransactionEnds() throws Exception {
-    fixture.createSource("busy_events", 1, "v INTEGER");
-    SinkTopic topic = new SinkTopic(fixture, "busy", 1);
-    String query = "SELECT v FROM busy_events";
-    String stateQuery = "SELECT state FROM system.streams WHERE name = 'busy'";
+    fixture.createSource("active_events", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "active", 1);
+    String query = "SELECT v FROM active_events";
+    String stateQuery = "SELECT state FROM system.streams WHERE name = 'active'";
     fixture.executeSql(topic.formatCreateSink(query));
     try (Connection connection = fixture.getCluster().openConnection();
         Statement statement = connection.createStatement()) {
-      statement.execute("BEGIN; DROP SINK busy");
+      statement.execute("BEGIN; DROP SINK active");
       assertThat(fixture.queryRows(stateQuery)).containsExactly("paused");
       statement.execute("ROLLBACK");
       assertThat(fixture.queryRows(stateQuery)).containsExactly("running");
 
-      fixture.sendValues("busy_events", 1);
-      fixture.waitUntilCommitted("busy");
-      statement.execute("BEGIN; DROP SINK busy");
-      fixture.sendValues("busy_events", 2);
+      fixture.sendValues("active_events", 1);
+      fixture.waitUntilCommitted("active");
+      statement.execute("BEGIN; DROP SINK active");
+      fixture.sendValues("active_events", 2);
       statement.execute("COMMIT");
     }
     fixture.executeSql(topic.formatCreateSink(query, RESUME));

@@ -116,7 +116,8 @@ class StreamGraphTest {
       fixture.sendValues("votes", 2);
       fixture.waitUntilCommitted("counts");
     }
-    fixture.executeSql("CALL system.expire_snapshots('counts')");
+    // The call expires the snapshots before it names the paused readers.
+    fixture.assertRefused("CALL system.expire_snapshots('counts')", "55006");
     fixture.waitForCheckpoints("counts", 10);
     fixture.assertRows(
         "SELECT committed_offset FROM system.source_offsets WHERE view_name = 'frequent'", "3");

@@ -93,7 +93,8 @@ class TableViewTest {
       fixture.sendValues("live", value++);
       fixture.executeSql(sql.split("; "));
       if (sql.startsWith("PAUSE")) {
-        fixture.executeSql("CALL system.expire_snapshots('history')", "RESUME JOB united");
+        fixture.assertRefused("CALL system.expire_snapshots('history')", "55006");
+        fixture.executeSql("RESUME JOB united");
       }
       waitForEqualRows();
     }

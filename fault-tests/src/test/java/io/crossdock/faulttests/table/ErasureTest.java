@@ -167,7 +167,9 @@ class ErasureTest {
         "REFRESH MATERIALIZED VIEW late_emails",
         "PAUSE JOB late_customers",
         "DELETE FROM late_orders WHERE id = 42");
-    expireSnapshots("late_orders", "late_customers", "late_emails");
+    for (String name : List.of("late_orders", "late_customers", "late_emails")) {
+      fixture.assertRefused("CALL system.expire_snapshots('%s')".formatted(name), "55006");
+    }
     assertThat(isInWarehouse("Rt6#Nd2!Fs")).isTrue();
 
     fixture.executeSql("RESUME JOB late_customers");
@@ -193,8 +195,7 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedFailure("timeout waiting until the paused view has released the row")
-  void erasesARowThatAnotherRolesPausedViewOfASourceHasRead() throws Exception {
+  void erasureFailsUntilAnotherRolesPausedViewOfASourceIsResumed() throws Exception {
     createOrders("held_orders", "Bn5#Ys3!Dk");
     fixture.createSource("held_visits", 1, "v INTEGER");
     fixture.executeSql(
@@ -207,11 +208,9 @@ class ErasureTest {
     fixture.waitForRows("TABLE held_total", "300");
 
     fixture.executeSql("PAUSE JOB held_total", "DELETE FROM held_orders WHERE id = 42");
-    expireSnapshots("held_orders");
-    TestCluster.waitUntil(
-        "the paused view has released the row",
-        Duration.ofSeconds(5),
-        () -> !isInWarehouse("Bn5#Ys3!Dk"));
+    fixture.assertRefused("CALL system.expire_snapshots('held_orders')", "55006");
+    fixture.executeSql("RESUME JOB held_total");
+    waitUntilErased("Bn5#Ys3!Dk");
   }
 
   @Test

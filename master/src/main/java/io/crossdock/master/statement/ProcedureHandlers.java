@@ -1,5 +1,7 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.metastore.garbage.SnapshotPins;
+import java.time.Instant;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
 
 import io.crossdock.catalog.DataFileInfo;
@@ -46,7 +48,27 @@ final class ProcedureHandlers {
       rewriteDataFiles(call, run);
       return MaterializedResult.ofCommand("CALL");
     }
-    Procedures.findColumnErasure(call).ifPresent(erasure -> eraseDroppedColumns(erasure, run));
+    boolean isAlone = !run.transaction().isExplicit() && !run.transaction().hasChanges();
+    Procedures.findColumnErasure(call)
+        .ifPresent(erasure -> {
+          eraseDroppedColumns(erasure, run);
+          List<String> holders = ErasureHolders.listHolders(erasure.tableName(), run.scope());
+          if (holders.isEmpty()) {
+            return;
+          }
+          // The error rolls a transaction back, which can need the snapshots that would expire.
+          if (isAlone) {
+            commitSeparately(call, run);
+          }
+          throw new QueryException(
+              SqlState.OBJECT_IN_USE,
+              "%s, because %s"
+                  .formatted(
+                      isAlone
+                          ? "the snapshots have expired, but erased rows can remain"
+                          : "no snapshot has expired, and the erasure would be incomplete",
+                      String.join("; ", holders)));
+        });
     return run.stageCommand(
         "CALL",
         () ->
@@ -55,6 +77,19 @@ final class ProcedureHandlers {
                     run.writes()
                         .rewriteFiles(
                             run.parsed().sql(), rewrite, run.scope(), run.cancellation())));
+  }
+
+  private static void commitSeparately(Statement.Call expiry, StatementRun run) {
+    SqlTransaction transaction = new SqlTransaction(run.getServices().context(), Instant.now(), null);
+    try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
+      StatementScope scope = run.scope().withTransaction(transaction.refreshView());
+      transaction.stageChange(view -> StatementHandlers.authorizeStatement(expiry, scope.withTransaction(view)));
+      var _ = Procedures.stageCall(expiry, scope, transaction);
+      transaction.commit(run.cancellation());
+    } catch (RuntimeException e) {
+      transaction.rollBack(QueryException.from(e));
+      throw e;
+    }
   }
 
   private static void eraseDroppedColumns(ColumnErasure erasure, StatementRun run) {

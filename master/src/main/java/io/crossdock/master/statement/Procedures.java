@@ -94,11 +94,7 @@ final class Procedures {
               ? Instant.MAX
               : Instant.EPOCH.plus(
                   parseLong(DataType.TIMESTAMPTZ, arguments.get(1), scope), ChronoUnit.MICROS);
-      QualifiedName tableName = SqlParser.parseName(arguments.get(0));
-      if (cutoff.equals(Instant.MAX)) {
-        ErasureNotices.addNotices(tableName, scope);
-      }
-      expireSnapshots(tableName, cutoff, scope, transaction);
+      expireSnapshots(SqlParser.parseName(arguments.get(0)), cutoff, scope, transaction);
     } else {
       throw createUndefinedError(call);
     }

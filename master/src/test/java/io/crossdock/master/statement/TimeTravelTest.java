@@ -1,5 +1,8 @@
 package io.crossdock.master.statement;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.crossdock.metastore.catalog.MisdatedPeriod;
+import java.time.Instant;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,6 +60,18 @@ class TimeTravelTest {
 
   private List<String> runSql(String sql) {
     return InProcessCluster.runSql(session, sql);
+  }
+
+  @Test
+  void refusesATimeWhoseSnapshotDependsOnAMisdatedCommit() {
+    Commit first = commitSql("CREATE TABLE t AS SELECT 1 AS id");
+    Instant start = Instant.now();
+    Commit second = commitSql("INSERT INTO t VALUES (2)");
+    new MisdatedPeriod(start, Instant.now(), 3_600_000).startLogging(cluster.getLog("master-1"));
+    waitUntil(() -> catchThrowable(() -> readRows("FOR TIMESTAMP AS OF now()")) != null);
+    assertSqlState(session, "SELECT * FROM t FOR TIMESTAMP AS OF now()", "55000");
+    assertThat(readRows("FOR TIMESTAMP AS OF now() + INTERVAL '2 hours'")).isEqualTo(second.rows());
+    assertRetained(first);
   }
 
   private Commit commitSql(String sql) {

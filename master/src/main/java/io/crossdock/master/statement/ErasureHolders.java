@@ -1,5 +1,7 @@
 package io.crossdock.master.statement;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementScope;
@@ -13,29 +15,37 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.checkpoint.StoppedReaders;
 
 /** Names what keeps the rows that an erasure cannot remove by itself, and the step that does. */
-final class ErasureNotices {
-  private ErasureNotices() {}
+final class ErasureHolders {
+  private ErasureHolders() {}
 
-  /** Must precede the erasure, which resets readers. Blocks. */
-  static void addNotices(QualifiedName name, StatementScope scope) {
+  /**
+   * Describes each holder, and adds a notice for each reader that the erasure resets. Must precede
+   * the erasure. Blocks.
+   */
+  static List<String> listHolders(QualifiedName name, StatementScope scope) {
     Relation table =
         Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
     if (table.metadataLocation() == null) {
-      return;
+      return List.of();
     }
+    List<String> holders = new ArrayList<>();
     for (StreamOutput reader : StoppedReaders.listReaders(scope.transaction(), table)) {
-      String format =
-          StoppedReaders.canReset(scope.transaction(), reader, table)
-              ? "%s reads \"%s\" and is stopped; it keeps its own rows until RESUME JOB, which computes them again"
-              : "%s is stopped and keeps a version of \"%s\" that can have erased rows, until its owner or a superuser resumes or drops it";
-      scope.addNotice(format.formatted(formatName(reader, scope), table.name()));
+      if (StoppedReaders.canReset(scope.transaction(), reader, table)) {
+        scope.addNotice(
+            "%s reads \"%s\" and is stopped; it keeps its own rows until RESUME JOB, which computes them again"
+                .formatted(formatName(reader, scope), table.name()));
+      } else {
+        holders.add(
+            "%s is stopped and keeps a version of \"%s\" until its owner or a superuser resumes or drops it"
+                .formatted(formatName(reader, scope), table.name()));
+      }
     }
     StreamCatalog.findView(scope.transaction(), table.id()).stream()
         .flatMap(view -> StreamCatalog.listWithAncestors(scope.transaction(), view).stream())
         .filter(output -> !output.isRunning())
         .forEach(output ->
-            scope.addNotice(
-                "%s is stopped, so \"%s\" can keep erased rows until RESUME JOB"
+            holders.add(
+                "%s is stopped, so \"%s\" keeps its rows until RESUME JOB"
                     .formatted(formatName(output, scope), table.name())));
     MasterContext context = scope.services().context();
     RetainedVersions.findRefusal(
@@ -43,9 +53,10 @@ final class ErasureNotices {
             context.blobStore(),
             requireNonNull(table.directory()))
         .ifPresent(cause ->
-            scope.addNotice(
-                "erased rows stay in the bucket until it permits s3:DeleteObject, s3:ListBucketVersions and s3:DeleteObjectVersion, and any Object Lock has ended: "
+            holders.add(
+                "the bucket keeps deleted files until it permits s3:DeleteObject, s3:ListBucketVersions and s3:DeleteObjectVersion, and any Object Lock has ended: "
                     + cause));
+    return holders;
   }
 
   /**
