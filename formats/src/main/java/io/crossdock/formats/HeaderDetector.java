@@ -19,9 +19,9 @@ import java.util.regex.Pattern;
 final class HeaderDetector {
   private static final Pattern NAME = Pattern.compile("(?s)(?!\\d).*[\\p{L}_].*");
 
-  /** Stands for NULL in a column of any type, so it is no evidence of a header. */
+  /** Stands for NULL or a spreadsheet's error in a column of any type, so it is no evidence of a header. */
   private static final Pattern NULL_MARKER =
-      Pattern.compile("(?i)#?n[/.]?a\\.?|\\\\n|null|none|nil|unknown|missing");
+      Pattern.compile("(?i)#.*[!?]|#?n[/.]?a\\.?|\\\\n|null|none|nil|unknown|missing");
 
   private HeaderDetector() {}
 
@@ -56,7 +56,7 @@ final class HeaderDetector {
     TextRecord first = records.getFirst();
     List<TextRecord> rows = records.subList(1, records.size());
     if (!first.hasColumnCount(columnCount)
-        || (!columns.isEmpty() && first.getNames().equals(TextRecord.listNames(columns)))
+        || (!columns.isEmpty() && records.stream().limit(FileLayout.LAYOUT_RECORD_COUNT).map(TextRecord::getNames).anyMatch(TextRecord.listNames(columns)::equals))
         || hasUnnamedIndex(first, rows)) {
       return false;
     }

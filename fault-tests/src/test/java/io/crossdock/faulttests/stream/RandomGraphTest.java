@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.stream;
 
+import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -169,7 +170,14 @@ class RandomGraphTest {
 
   private void executeSql(String sql) throws Exception {
     statements.add(sql);
-    fixture.executeSql(sql);
+    try {
+      fixture.executeSql(sql);
+    } catch (SQLException e) {
+      // An erasure commits, and then names the paused outputs.
+      if (!String.valueOf(e.getMessage()).contains("the snapshots have expired")) {
+        throw e;
+      }
+    }
   }
 
   private String pickElement(List<String> values) {

@@ -75,6 +75,7 @@ class StoredFormatTest {
   private static void checkStateViews(StreamFixture fixture) throws Exception {
     List<String> views = fixture.queryRows("SELECT view_name, query FROM state_views");
     assertThat(views).hasSize(10);
+    fixture.executeSql("ALTER SOURCE scans SET (on_invalid_event = 'skip')");
     for (String view : views) {
       String[] nameAndQuery = view.split("\\|", 2);
       fixture.waitUntilCommitted(nameAndQuery[0]);

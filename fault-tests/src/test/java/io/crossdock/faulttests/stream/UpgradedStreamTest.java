@@ -32,6 +32,10 @@ class UpgradedStreamTest {
       Path.of("src/test/resources/formats/function-events.jsonl");
   private static final Pattern NUMBER = Pattern.compile("-?[\\d.]+");
 
+  /** One view calls to_char with a template whose results have been corrected. */
+  private static final String FAILED_STREAMS =
+      "system.streams WHERE state = 'failed' AND error NOT LIKE '%results of to_char that%'";
+
   /** An array of NUMERIC(38, 20), whose scale the catalog does not show. */
   private static final Pattern FIXED_SCALE_ARRAY = Pattern.compile("\\{(-?\\d+\\.\\d{20}[,}])+");
 
@@ -41,7 +45,7 @@ class UpgradedStreamTest {
         "1-functions",
         fixture -> {
           fixture.assertRows(
-              "SELECT name, error LIKE '%DISTINCT of INTERVAL%' FROM system.streams WHERE state = 'failed'",
+              "SELECT name, error LIKE '%DISTINCT of INTERVAL%' FROM " + FAILED_STREAMS,
               "distinct_durations|t");
           checkObjects(fixture, UpgradedStreamTest::replaceAnyValue, _ -> true);
           fixture.assertRows(
@@ -65,7 +69,7 @@ class UpgradedStreamTest {
   }
 
   private static void checkUnchangedQueries(StreamFixture fixture) throws Exception {
-    fixture.assertRows("SELECT name FROM system.streams WHERE state = 'failed'");
+    fixture.assertRows("SELECT name FROM " + FAILED_STREAMS);
     checkObjects(fixture, UpgradedStreamTest::replaceInternalNames, _ -> true);
   }
 

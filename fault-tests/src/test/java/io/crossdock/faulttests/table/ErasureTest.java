@@ -229,7 +229,7 @@ class ErasureTest {
             .getFirst();
     fixture.sendValues("visits", 3);
 
-    expireSnapshots("add_visitors_errors");
+    fixture.assertRefused("CALL system.expire_snapshots('add_visitors_errors')", "55006");
     fixture.executeSql("RESUME JOB add_visitors");
 
     fixture.waitForRows("TABLE visitors", "3");

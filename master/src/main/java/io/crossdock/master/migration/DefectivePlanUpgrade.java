@@ -103,7 +103,7 @@ final class DefectivePlanUpgrade {
         .or(() -> PlanDefects.findIgnoredFall(stored, OutputReplanner.getTargetKind(output)))
         .or(() ->
             ClusterVersion.getVersion(snapshot) < VersionRange.VERSION_5
-                ? CorrectedFunctions.findDefect(stored)
+                ? CorrectedFunctions.findDefect(stored).or(() -> CorrectedFunctions.findLiteralDefect(output.streamSqlTexts()))
                 : Optional.empty())
         .or(() ->
             // The search path is not stored, so a query that plans with any path can be valid.

@@ -47,6 +47,14 @@ final class ErasureHolders {
             holders.add(
                 "%s is stopped, so \"%s\" keeps its rows until RESUME JOB"
                     .formatted(formatName(output, scope), table.name())));
+    scope.transaction().list(StreamCatalog.OUTPUTS).values().stream()
+        .filter(sink ->
+            sink.sinkName() != null
+                && sink.errorTableId().equals(table.id())
+                && !sink.isRunning()
+                && !sink.spec().plan().readsOnlyEvents())
+        .forEach(sink ->
+            holders.add("%s is stopped, and keeps its state until RESUME JOB".formatted(sink.sinkName())));
     MasterContext context = scope.services().context();
     RetainedVersions.findRefusal(
             context.log().getLocalSnapshot(),

@@ -59,7 +59,7 @@ final class FileLoadTest {
   /** Returns the row counts that statements of each kind get from a file of two columns. */
   private static List<String> countRowsByEachStatement(Path file) {
     String source = "read_csv('%s')".formatted(file);
-    runSql(session, "CREATE OR REPLACE TABLE loaded (a text, b text)");
+    runSql(session, "DROP TABLE IF EXISTS loaded; CREATE TABLE loaded (a text, b text)");
     runSql(session, "INSERT INTO loaded SELECT x::text, y::text FROM %s f (x, y)".formatted(source));
     return List.of(
         String.valueOf(runSql(session, "SELECT * FROM " + source).size()),
@@ -117,14 +117,14 @@ final class FileLoadTest {
 
   @ParameterizedTest
   @CsvSource(
-      delimiter = '#',
+      delimiter = '@',
       textBlock =
           """
-          csv # amount\\n1.5\\n12345678901234567.89 # numeric|12345678901234567.89
-          csv # id;amount\\n1;1.234.567.890.123.456,78 # numeric|1234567890123456.78
-          json # {"amount": 1.5}{"amount": 12345678901234567.89} # numeric|12345678901234567.89
-          csv # amount\\n0.10000000000000001\\n0.30000000000000004 # double precision|0.30000000000000004
-          csv # amount\\n1.000000000000000056e-01 # double precision|0.1
+          csv @ amount\\n1.5\\n12345678901234567.89 @ numeric|12345678901234567.89
+          csv @ id;amount\\n1;1.234.567.890.123.456,78 @ numeric|1234567890123456.78
+          json @ {"amount": 1.5}{"amount": 12345678901234567.89} @ numeric|12345678901234567.89
+          csv @ amount\\n0.10000000000000001\\n0.30000000000000004 @ double precision|0.30000000000000004
+          csv @ amount\\n1.000000000000000056e-01 @ double precision|0.1
           """)
   void inferredTypeKeepsAllDigits(String format, String content, String expected) throws IOException {
     assertThat(

@@ -555,6 +555,7 @@ class SinkLifecycleTest {
     waitUntil(() -> runSql(session, "TABLE firsts").size() > 2);
     assertThat(runSql(session, "SELECT id, extract(day FROM ts) FROM firsts"))
         .containsExactlyInAnyOrder("1|1", "2|2", "3|3");
+    runSql(session, "DROP SINK ingest FORCE");
   }
 
   @ParameterizedTest
@@ -625,6 +626,7 @@ class SinkLifecycleTest {
     waitUntil(() -> !runSql(session, "TABLE notes").isEmpty());
     assertThat(runSql(session, "SELECT id, event_count FROM notes"))
         .containsExactlyInAnyOrder("1|2", "2|1");
+    runSql(session, "DROP SINK ingest FORCE");
   }
 
   @Test

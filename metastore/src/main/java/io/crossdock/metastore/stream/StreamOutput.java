@@ -159,11 +159,15 @@ public record StreamOutput(
    * Returns whether the query, or a plain view or function within it, calls {@code current_user}.
    */
   public boolean usesCurrentUser() {
+    return streamSqlTexts().anyMatch(SqlParser::usesCurrentUser);
+  }
+
+  /** Returns the statement, and the definitions of the plain views and functions within it. */
+  public Stream<String> streamSqlTexts() {
     return Streams.concat(
             Stream.of(sql),
             functions.stream().map(function -> function.definition().body()),
-            dependencies.stream().flatMap(dependency -> Stream.ofNullable(dependency.viewSql())))
-        .anyMatch(SqlParser::usesCurrentUser);
+            dependencies.stream().flatMap(dependency -> Stream.ofNullable(dependency.viewSql())));
   }
 
   public StreamOutput withSinkName(QualifiedName name) {

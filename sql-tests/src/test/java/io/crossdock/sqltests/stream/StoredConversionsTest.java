@@ -1,5 +1,6 @@
 package io.crossdock.sqltests.stream;
 
+import java.util.stream.Stream;
 import io.crossdock.sql.stream.CorrectedFunctions;
 import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,8 +59,7 @@ class StoredConversionsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "rate FROM scans UNION ALL SELECT %s",
-        "rate, code FROM scans UNION SELECT %s, code",
+        "r FROM scans, LATERAL (VALUES (rate), (%s)) v(r) UNION ALL SELECT rate",
         "(SELECT max(r) FROM (VALUES (rate), (%s)) v(r))"
       })
   void findsAResultThatHasTheScaleOfAColumn(String items) {
@@ -91,6 +91,20 @@ class StoredConversionsTest {
   void findsCorrectedFunction(String correctedCall, String unchangedCall) {
     assertThat(CorrectedFunctions.findDefect(planItems(correctedCall))).isPresent();
     assertThat(CorrectedFunctions.findDefect(planItems(unchangedCall))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT length(N'it''s '); true
+          SELECT code = NULLIF( 'a ', note); true
+          SELECT N'a', 'in' || ' ', nullif('a', note), nullif(note, ' '); false
+          """)
+  void findsALiteralWhoseTrailingSpacesWereSignificant(String sql, boolean expected) {
+    assertThat(CorrectedFunctions.findLiteralDefect(Stream.of(sql)).isPresent()).isEqualTo(expected);
   }
 
   private static Optional<String> findDefect(String storedItems, String currentItems) {

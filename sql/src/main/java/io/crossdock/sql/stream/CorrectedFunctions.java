@@ -24,7 +24,21 @@ public final class CorrectedFunctions {
       Pattern.compile(
           "\\\\(?:0|[0-7]{2})|\\[[^]]*\\\\[WS]|\\[:(?:print|graph|punct|cntrl):]|^\\(\\?\\w*n\\w*\\).*\\[\\^");
 
+  private static final Pattern PADDED_LITERAL =
+      Pattern.compile("(?i)(?:(?<![\\w'])N|\\bnullif\\s*\\(\\s*)'(?:[^']++|'')*+(?<= )'");
+
   private CorrectedFunctions() {}
+
+  /**
+   * Finds {@code N'...'} and {@code nullif('...', column)} with trailing spaces, which had another
+   * type. The plan need not show them, because constants are folded.
+   */
+  public static Optional<String> findLiteralDefect(Stream<String> sqlTexts) {
+    return sqlTexts
+        .filter(PADDED_LITERAL.asPredicate())
+        .findFirst()
+        .map(_ -> "can compare the literal of N'...' or nullif with the wrong trailing spaces");
+  }
 
   /** Returns why the rows of {@code stored}, a plan of 5caccb41 or earlier, can be wrong. */
   public static Optional<String> findDefect(StreamPlan stored) {
