@@ -9,6 +9,7 @@ import io.crossdock.plan.SecretCipher;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -184,12 +185,15 @@ final class SourceTask extends StreamTask {
           "the trigger of checkpoint %d arrived in the interval of checkpoint %d"
               .formatted(trigger.checkpointId(), checkpointId));
     }
+    long waitNanos = measureTriggerDelayNanos();
+    long startNanos = System.nanoTime();
     List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayList<>();
     List<StreamReport.OutputProgress> offsets = takeProgress(trigger.nextInterval());
 
     addForEach(pipelines, pipeline -> results.add(pipeline.getStages().endInterval(steps)));
     steps.addAction(() -> {
       long cpuNanos = takeCpuNanos();
+      long barrierNanos = System.nanoTime();
       Map<String, Boolean> reachability = new HashMap<>();
       for (SharedReader reader : readers) {
         reader
@@ -223,7 +227,9 @@ final class SourceTask extends StreamTask {
                       intervalRecordMillis,
                       firstUnloadedId,
                       intervalEventCount,
-                      cpuNanos)))
+                      cpuNanos,
+                      new TaskPhases(
+                          waitNanos, barrierNanos - startNanos, System.nanoTime() - barrierNanos))))
           .exceptionally(failure -> {
             job.reportFailure(List.of(), failure);
             return null;
