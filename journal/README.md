@@ -123,6 +123,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Writers outside the cluster](external-writers.md)
 - [Files and tables of other systems](foreign-files.md)
 - [COPY and CSV files](text-files.md)
+- [One rule for CSV headers](csv-headers.md)
 - [Reading and writing one text file in parallel](parallel-text-files.md)
 
 ## Streams

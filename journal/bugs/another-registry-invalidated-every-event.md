@@ -21,8 +21,10 @@ The first version lacked the logical types, so an independent model-run test got
 A subject of the topic no longer confirms a registry, because a staging registry has it too. A damaged record that was alone in its partition then stopped a new view, as that test showed.
 So a reader without a schema also tries the ids of each partition's first records. If the registry has none of them, the reader stops until a valid record arrives or the source has `on_unsupported_change = 'skip'`.
 
-**Still open.** A query or a new output on a worker that has read no schema of the topic accepts any schema that the registry has for an id. A record has only the id, and its bytes can be valid under both schemas, so the replies equal those of the right registry.
-Comparing the id's subjects with the topic would refuse mirrored topics and `RecordNameStrategy`, and accept a staging registry. `SchemaRegistryTest.firstReaderOfATopicRefusesTheSchemaOfAnotherRegistry` is expected to fail.
+**A first reader.** A query or a new output on a restarted worker accepted any schema. It now gets the fingerprints of the source's outputs. For a source without one, a master records the schemas of the topic's first records,
+in the background, at the creation or a query. Masters do not parse schemas, so that is a digest of the text without white space and member order, and a reader accepts either hash.
+A registry that is wrong from the start stays undetectable: a record has only the id, and its bytes can be valid under both schemas.
+Comparing the id's subjects with the topic would refuse mirrored topics and `RecordNameStrategy`, and accept a staging registry. The test is `firstReadersOfAWorkerCompareTheRegistryWithTheSource`.
 
 **Cost.** Stored offsets have one more component, from cluster version 5, and a reader sends one more request.
 

@@ -10,7 +10,8 @@
 
 **Cost.** If a topic gains partitions, and a row is deleted in a new one within a minute of its last change in an old one, a reader that finds only the tombstone keeps the row.
 
-**Still open.** A delay of over a minute still deletes the moved row. No rule is always right. With one record key, a row in one partition and a later tombstone in another, the row was either deleted after the topic grew,
+**The estimate needs an option.** With several partitions, such a tombstone fails its readers unless the source has `tombstone_order = 'estimated'`, or a reader continues exactly at it.
+With the option, a delay of over a minute still deletes the moved row. No rule is always right. With one record key, a row in one partition and a later tombstone in another, the row was either deleted after the topic grew,
 or inserted again after it grew while a mirror lagged in the tombstone's partition. Both give the same records if the partitioner is unknown.
 
 Other rules were tried in a model, not in the product. It enumerated the compacted logs of up to 5 operations on one row with 3 record keys, in 2 partitions that can grow to 3.
@@ -26,4 +27,4 @@ Changes were 1,000 s apart, and a mirror delayed one partition by 5,000 s. The t
 The second and third rules restore deleted rows in topics that are right now. The last one is the remaining fix. It is no total order, so it needs another plan,
 and a stored change for each record key in `KeyedUpsert` and in erasures. That was not built.
 
-**Test.** `ChangeSourceTest.rowOutlastsTheTombstoneOfItsEarlierRecordKey`. `rowOutlastsTheTombstoneThatAMirrorCopiesLater` is expected to fail.
+**Test.** `ChangeSourceTest.rowOutlastsTheTombstoneOfItsEarlierRecordKey`.

@@ -38,6 +38,6 @@ Cost: two state rows for each erased change, 128 bytes before compression, for t
 - After a change of the secret, the cluster has the state files and a new secret that is independent of the old one. Anyone with a backup can choose a new secret too, so a procedure that told an erased key from a new one
   would confirm guessed keys from the backup alone. The fingerprints stay stored, and apply again if the old secret returns.
 
-Of the two possible errors, the view makes the one that keeps the record, in the error table, and brings back no erased row. `DeletedKeyErasureTest.acceptsOlderChangesOfNewKeysWithoutFingerprints` is expected to fail.
+At first such a record went to the error table, so a running view silently lacked its row. Now the view fails with 55000, and names its rebuild (`failsAtOlderChangesOfNewKeysWithoutFingerprints`).
 
 **Test.** `KeyPartitioningTest`, `DeletedKeyErasureTest` and `ErasureTest.acceptsBackdatedRecordsOfNewKeysAfterAnErasure`.

@@ -35,3 +35,5 @@ without a dictionary of every language treats each pair alike. Three such rules 
 
 Deleting `HeaderWording` would give the second rule. It stays, because it only selects between the first two.
 Narrowing it does not help either. Without the evidence of another letter case, `count(*)` would refuse `lager,bestand` and `kiel,offen` alike, and still drop `kiel,offen,offen` above two typed columns.
+
+A [single rule](../csv-headers.md) has since replaced the confirmations.

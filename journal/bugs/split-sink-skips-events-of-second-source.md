@@ -7,7 +7,7 @@ A sink that then resumes the second source starts at that successor's offsets, w
 
 **Cause.** `DroppedSinkRecorder.retirePredecessors` removes each range of the earlier sink at its successor's drop, also that of the source which nothing has continued.
 
-**Fix.** None; no code was tried. Keeping that range is not sufficient: `DroppedSink.findPredecessor` prefers the latest range of a name and filter, and after
-a change of the filter, the kept range would make an ordinary resumption ambiguous. A range must be retired and offered for each source separately.
+**Fix.** The drop of a resumed Kafka sink keeps the ranges of other sources that nothing has continued. Keeping them is not sufficient, because `DroppedSink.findPredecessor` prefers the latest range of a name.
+So among the ranges of one name, a source sees only its own. If another name selects another source's range with other offsets, the resumption is 55000.
 
-**Test.** `KafkaSinkLifecycleTest.secondSuccessorResumesAtItsOwnOffsetsAfterTheDropOfTheFirst`, which is expected to fail.
+**Test.** `KafkaSinkLifecycleTest.secondSuccessorResumesAtItsOwnOffsetsAfterTheDropOfTheFirst`.

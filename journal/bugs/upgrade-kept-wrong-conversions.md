@@ -9,6 +9,6 @@
 **Fix.** `PlanConversions` compares the stored and the current plan by their string lists, the numbers that each function reads, the scales of array constructors, and the casts that exchange row fields. A number counts only if the other plan has its rounded value in the same function, so another optimizer or a sink's conversion stops no correct output. The output fails with the step that rebuilds it, because its rows are already wrong.
 
 An independent model-run test of upgrades at 03cb1ed1 found views that kept writing `1.00` for the `1` in `ARRAY[rate, 1]`. The check now also compares the scales of array elements.
-The same literal in `VALUES` or a set operation looks like a sink's conversion to its column, so such a check would stop correct sinks. That stays open, and the changelog has the step.
+The same literal in `VALUES` or a set operation looks like a sink's conversion to its column, so such a check would stop correct sinks. A [later check](resume-job-accepted-wrong-plan.md) omits table sinks.
 
-**Test.** `StoredConversionsTest`, with an expected failure for the set operation.
+**Test.** `StoredConversionsTest`.

@@ -23,11 +23,13 @@ final class HeaderDetector {
   private static final Pattern NULL_MARKER =
       Pattern.compile("(?i)#.*[!?]|#?n[/.]?a\\.?|\\\\n|null|none|nil|unknown|missing");
 
+  private static final Pattern YEAR = Pattern.compile("(?:19|20)\\d\\d");
+
   private HeaderDetector() {}
 
   /**
    * Returns true if the header of {@code layout} has the declared names, or text above a column of
-   * numbers, dates or Booleans.
+   * numbers, dates or Booleans and no value that contradicts this.
    *
    * @param columns the declared columns; if empty, the sample's values supply the types
    */
@@ -38,7 +40,7 @@ final class HeaderDetector {
     } else if (!columns.isEmpty() && header.getNames().equals(TextRecord.listNames(columns))) {
       return true;
     }
-    return IntStream.range(0, layout.columnCount())
+    return !hasDataValue(layout, header) && IntStream.range(0, layout.columnCount())
         .anyMatch(index -> {
           String field = getField(header, index);
           return canBeName(field)
@@ -82,6 +84,15 @@ final class HeaderDetector {
       }
     }
     return hasTypedValue;
+  }
+
+  /** Returns true if a field has the type of the values below it. A year can be a name. */
+  private static boolean hasDataValue(FileLayout layout, TextRecord header) {
+    return IntStream.range(0, layout.columnCount())
+        .anyMatch(index -> {
+          String field = getField(header, index);
+          return !YEAR.matcher(field).matches() && hasTypeOf(field, layout.listSampleValues(index));
+        });
   }
 
   /** pandas leaves the name of its row index empty, and can name the other columns by numbers. */

@@ -32,7 +32,7 @@ class UpgradedStreamTest {
       Path.of("src/test/resources/formats/function-events.jsonl");
   private static final Pattern NUMBER = Pattern.compile("-?[\\d.]+");
 
-  /** One view calls to_char with a template whose results have been corrected. */
+  /** One view calls to_char with a column as its template, which can have corrected results. */
   private static final String FAILED_STREAMS =
       "system.streams WHERE state = 'failed' AND error NOT LIKE '%results of to_char that%'";
 

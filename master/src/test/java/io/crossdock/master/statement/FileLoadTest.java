@@ -91,6 +91,7 @@ final class FileLoadTest {
         "name,city\nAnna,Kiel\n",
         "Kiel,n/a\nUlm,5\n",
         "Kiel,\nUlm,5\n",
+        "12,about 3\n9,5\n",
         "Kiel,2024\nUlm,2026-03-15\n",
         ",0\n0,1.5\n1,2.5\n"
       })
