@@ -3,7 +3,7 @@
 ## Problem
 
 `Kiel,pending` above `Ulm,5` has the types of `Team,Wins` above `Ulm,5`. To [lose no such row](bugs/load-dropped-first-row-as-unseen-header.md), a detected header needed a confirmation:
-one of its names in the statement, or a list of 140 common words. A model-run test found that `count(*)` then refused 19 of 32 ordinary files, although `SELECT *` read 14 of those 19.
+one of its names in the statement, or a list of 137 common words. A model-run test found that `count(*)` then refused 19 of 32 ordinary files, although `SELECT *` read 14 of those 19.
 The list still took `kiel,offen` for a header, and a file without a header always needed an option.
 
 ## Options
