@@ -1,9 +1,5 @@
 package io.crossdock.formats;
 
-import tools.jackson.databind.node.DecimalNode;
-import tools.jackson.core.JsonToken;
-import java.math.RoundingMode;
-import java.math.MathContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -15,6 +11,8 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,7 +26,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.DecimalNode;
 
 /** Infers the columns of a file from its first rows. A later value of another type is an error. */
 final class ColumnInference {
@@ -113,7 +113,8 @@ final class ColumnInference {
     if (value.length() <= DOUBLE_EXACT_DIGITS) {
       return false;
     }
-    String text = PLAIN_NUMBER.matcher(value).matches() ? value : ValueFormat.findPlainFraction(value);
+    String text =
+        PLAIN_NUMBER.matcher(value).matches() ? value : ValueFormat.findPlainFraction(value);
     return text != null && isPlainFractionRounded(text);
   }
 

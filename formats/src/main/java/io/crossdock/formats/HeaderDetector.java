@@ -1,16 +1,16 @@
 package io.crossdock.formats;
 
-import io.crossdock.vector.TypeKind;
-import io.crossdock.vector.DataType;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides {@code header auto} by the types of the columns, or by the names of declared ones. See
@@ -19,7 +19,10 @@ import java.util.regex.Pattern;
 final class HeaderDetector {
   private static final Pattern NAME = Pattern.compile("(?s)(?!\\d).*[\\p{L}_].*");
 
-  /** Stands for NULL or a spreadsheet's error in a column of any type, so it is no evidence of a header. */
+  /**
+   * Stands for NULL or a spreadsheet's error in a column of any type, so it is no evidence of a
+   * header.
+   */
   private static final Pattern NULL_MARKER =
       Pattern.compile("(?i)#.*[!?]|#?n[/.]?a\\.?|\\\\n|null|none|nil|unknown|missing");
 
@@ -40,25 +43,31 @@ final class HeaderDetector {
     } else if (!columns.isEmpty() && header.getNames().equals(TextRecord.listNames(columns))) {
       return true;
     }
-    return !hasDataValue(layout, header) && IntStream.range(0, layout.columnCount())
-        .anyMatch(index -> {
-          String field = getField(header, index);
-          return canBeName(field)
-              && (columns.isEmpty()
-                  ? hasOnlyTypedValues(layout.listSampleValues(index))
-                  : !PostgresReading.isValidValue(field, columns.get(index).type()));
-        });
+    return !hasDataValue(layout, header)
+        && IntStream.range(0, layout.columnCount())
+            .anyMatch(index -> {
+              String field = getField(header, index);
+              return canBeName(field)
+                  && (columns.isEmpty()
+                      ? hasOnlyTypedValues(layout.listSampleValues(index))
+                      : !PostgresReading.isValidValue(field, columns.get(index).type()));
+            });
   }
 
   /**
    * Returns true if the first of {@code records} has the types of its columns, and a value in one
    * that is not text.
    */
-  static boolean startsWithData(List<TextRecord> records, int columnCount, List<TableColumn> columns) {
+  static boolean startsWithData(
+      List<TextRecord> records, int columnCount, List<TableColumn> columns) {
     TextRecord first = records.getFirst();
     List<TextRecord> rows = records.subList(1, records.size());
     if (!first.hasColumnCount(columnCount)
-        || (!columns.isEmpty() && records.stream().limit(FileLayout.LAYOUT_RECORD_COUNT).map(TextRecord::getNames).anyMatch(TextRecord.listNames(columns)::equals))
+        || (!columns.isEmpty()
+            && records.stream()
+                .limit(FileLayout.LAYOUT_RECORD_COUNT)
+                .map(TextRecord::getNames)
+                .anyMatch(TextRecord.listNames(columns)::equals))
         || hasUnnamedIndex(first, rows)) {
       return false;
     }
@@ -97,14 +106,15 @@ final class HeaderDetector {
 
   /** pandas leaves the name of its row index empty, and can name the other columns by numbers. */
   private static boolean hasUnnamedIndex(TextRecord first, List<TextRecord> rows) {
-    return getField(first, 0).isEmpty() && !rows.isEmpty() && getField(rows.getFirst(), 0).equals("0");
+    return getField(first, 0).isEmpty()
+        && !rows.isEmpty()
+        && getField(rows.getFirst(), 0).equals("0");
   }
 
   /** Codes such as 007 count as numbers, although their column is text. */
   private static boolean hasTypeOf(String field, List<String> values) {
     return Stream.<Predicate<String>>of(
-            value ->
-                ValueFormat.isNumber(value) || ColumnInference.inferType(value).isNumber(),
+            value -> ValueFormat.isNumber(value) || ColumnInference.inferType(value).isNumber(),
             ValueFormat::isDate,
             value -> ColumnInference.inferType(value).equals(DataType.BOOLEAN))
         .anyMatch(isOfType -> isOfType.test(field) && values.stream().allMatch(isOfType));

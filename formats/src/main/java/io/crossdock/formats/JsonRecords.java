@@ -1,6 +1,5 @@
 package io.crossdock.formats;
 
-import java.util.BitSet;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.BytesVector;
@@ -12,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -83,7 +83,8 @@ public final class JsonRecords {
         column -> typesByName.putIfAbsent(column.name().toLowerCase(Locale.ROOT), column.type()));
     this.input = input;
     this.columns = columns;
-    columnNames = columns.stream().map(column -> column.name().toLowerCase(Locale.ROOT)).distinct().toList();
+    columnNames =
+        columns.stream().map(column -> column.name().toLowerCase(Locale.ROOT)).distinct().toList();
     parser = MAPPER.createParser(input);
   }
 

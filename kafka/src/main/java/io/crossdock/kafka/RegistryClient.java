@@ -1,41 +1,31 @@
 package io.crossdock.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.core.JacksonException;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.HashSet;
-import java.util.Collections;
-import java.util.Base64;
-import java.time.Duration;
-import java.nio.ByteBuffer;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URLEncoder;
-import java.net.URI;
-import java.net.HttpURLConnection;
-import java.io.IOException;
-import java.io.EOFException;
-import com.google.common.base.Suppliers;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
+
 /** Sends requests to a schema registry with Confluent's REST API. Thread-safe. */
 public final class RegistryClient {
   /** A zero byte and the schema id. */
@@ -44,7 +34,8 @@ public final class RegistryClient {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
-  private static final JsonMapper MAPPER = JsonMapper.builder().enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED).build();
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED).build();
   private static final Supplier<HttpClient> CLIENT =
       Suppliers.memoize(() -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
 
@@ -63,7 +54,8 @@ public final class RegistryClient {
       JsonNode json = parseJson(text.getBytes(UTF_8));
       return Hashing.sha256()
           .hashString(
-              CharMatcher.whitespace().removeFrom(json.isMissingNode() ? text : MAPPER.writeValueAsString(json)),
+              CharMatcher.whitespace()
+                  .removeFrom(json.isMissingNode() ? text : MAPPER.writeValueAsString(json)),
               UTF_8)
           .asLong();
     }

@@ -1,8 +1,8 @@
 package io.crossdock.kafka;
 
-import java.util.HashMap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +24,13 @@ public final class SchemaIdSampler {
   private SchemaIdSampler() {}
 
   /** Returns ids of the first values of each partition. Blocks. */
-  public static Set<Integer> sampleSchemaIds(Map<String, Object> consumerProperties, String topic, int partitionCount) {
+  public static Set<Integer> sampleSchemaIds(
+      Map<String, Object> consumerProperties, String topic, int partitionCount) {
     Map<String, Object> properties = new HashMap<>(consumerProperties);
     properties.put("auto.offset.reset", "earliest");
     properties.put("max.partition.fetch.bytes", 64 << 10);
     List<TopicPartition> partitions =
-        IntStream.range(0, partitionCount)
-            .mapToObj(id -> new TopicPartition(topic, id))
-            .toList();
+        IntStream.range(0, partitionCount).mapToObj(id -> new TopicPartition(topic, id)).toList();
     Set<Integer> schemaIds = new LinkedHashSet<>();
     KafkaConsumer<ByteBuffer, ByteBuffer> consumer =
         KafkaClients.createConsumer(

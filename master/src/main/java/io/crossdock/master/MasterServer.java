@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -87,6 +86,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -182,7 +182,7 @@ public final class MasterServer implements AutoCloseable {
             InstantSource.system(),
             Ticker.systemTicker(),
             () -> clockQuorum.selectEstimates(workers.estimateWorkerClocks()),
- period -> period.startLogging(log));
+            period -> period.startLogging(log));
     TableStore tableStore =
         TableMetadataBroadcast.createTableStore(
             blobStore,

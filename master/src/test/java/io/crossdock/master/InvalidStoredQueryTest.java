@@ -1,8 +1,8 @@
 package io.crossdock.master;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.session.Session;
 import io.crossdock.metadata.ClusterVersion;
@@ -53,9 +53,13 @@ class InvalidStoredQueryTest {
           .containsExactlyInAnyOrder("ambiguous", "doubled");
 
       for (String sql :
-          List.of("RESUME JOB doubled", "RESUME JOB doubled SKIP MISSING OFFSETS", "PAUSE JOB doubled; COMMIT; RESUME JOB doubled")) {
+          List.of(
+              "RESUME JOB doubled",
+              "RESUME JOB doubled SKIP MISSING OFFSETS",
+              "PAUSE JOB doubled; COMMIT; RESUME JOB doubled")) {
         assertThatThrownBy(() -> runScript(cluster, sql))
-            .hasMessageContainingAll("the plan of an earlier release", "RESUME JOB public.doubled FORCE");
+            .hasMessageContainingAll(
+                "the plan of an earlier release", "RESUME JOB public.doubled FORCE");
       }
       runScript(cluster, "RESUME JOB doubled FORCE; PAUSE JOB doubled; RESUME JOB doubled");
       cluster.restartNodes();

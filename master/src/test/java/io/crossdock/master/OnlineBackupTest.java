@@ -1,11 +1,10 @@
 package io.crossdock.master;
 
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.crossdock.catalog.TableStore;
@@ -28,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -220,7 +220,7 @@ class OnlineBackupTest {
           };
       BackupWriter.writeBackup(
           directory.resolve("backup").toString(),
-Map.of(),
+          Map.of(),
           TestConfigs.buildConfig(
               "master-1",
               TestConfigs.allocateAddresses(List.of("master-1")),

@@ -1,6 +1,5 @@
 package io.crossdock.plan;
 
-import io.crossdock.vector.text.TimeZones;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -9,6 +8,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.TimeZones;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
@@ -154,7 +154,8 @@ public record EventFormat(
 
   /** Validates and reads the options of a source. */
   public static EventFormat parseOptions(Map<String, String> options) {
-    ZoneId zone = options.containsKey(TIME_ZONE) ? ZoneId.of(options.get(TIME_ZONE)) : ZoneOffset.UTC;
+    ZoneId zone =
+        options.containsKey(TIME_ZONE) ? ZoneId.of(options.get(TIME_ZONE)) : ZoneOffset.UTC;
     return new EventFormat(
         zone,
         options.containsKey(NUMERIC_TIME_ZONE)
@@ -233,7 +234,8 @@ public record EventFormat(
   public boolean hasLocalNumbers(DataType.Field column) {
     DataType type = column.type();
     EpochUnit unit = resolveUnit(column).epochUnit();
-    return (type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind() == TypeKind.TIMESTAMPTZ
+    return (type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind()
+            == TypeKind.TIMESTAMPTZ
         && unit != null
         && unit != EpochUnit.SECONDS;
   }

@@ -25,8 +25,8 @@ public record SourceEncoding(
     boolean hasTextDecimals,
     @Nullable BinaryMode binaryMode,
     boolean skipsUnsupportedChanges,
- boolean skipsInvalidEvents,
- boolean estimatesTombstoneOrder) {
+    boolean skipsInvalidEvents,
+    boolean estimatesTombstoneOrder) {
   public static final String FORMAT = "format";
   public static final String ENVELOPE = "envelope";
   public static final String REGISTRY_URL = "schema_registry_url";
@@ -47,8 +47,8 @@ public record SourceEncoding(
           DECIMAL_HANDLING_MODE,
           BINARY_HANDLING_MODE,
           ON_UNSUPPORTED_CHANGE,
- ON_INVALID_EVENT,
- TOMBSTONE_ORDER);
+          ON_INVALID_EVENT,
+          TOMBSTONE_ORDER);
 
   /** What a record's value is. */
   public enum Envelope {
@@ -75,9 +75,9 @@ public record SourceEncoding(
   }
 
   private enum TombstoneOrder {
- EXACT,
- ESTIMATED
- }
+    EXACT,
+    ESTIMATED
+  }
 
   private enum FailureAction {
     FAIL,
@@ -112,7 +112,8 @@ public record SourceEncoding(
         TextFormat.parseChoice(options, ON_UNSUPPORTED_CHANGE, FailureAction.FAIL)
             == FailureAction.SKIP,
         TextFormat.parseChoice(options, ON_INVALID_EVENT, FailureAction.FAIL) == FailureAction.SKIP,
-        TextFormat.parseChoice(options, TOMBSTONE_ORDER, TombstoneOrder.EXACT) == TombstoneOrder.ESTIMATED);
+        TextFormat.parseChoice(options, TOMBSTONE_ORDER, TombstoneOrder.EXACT)
+            == TombstoneOrder.ESTIMATED);
   }
 
   /** The error does not quote {@code url}, which can contain a password. */

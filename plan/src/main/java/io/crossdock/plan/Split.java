@@ -1,8 +1,8 @@
 package io.crossdock.plan;
 
-import java.util.Objects;
-import java.util.Map;
 import io.crossdock.plan.table.FileSplit;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A fixed part of a scan's input. Reading it again gives the same rows. */
@@ -47,15 +47,30 @@ public sealed interface Split {
     public Kafka withExpectedRows(long newEndOffset, long rowCount) {
       // The records after the planned range can have any later leader epoch.
       Integer epoch = newEndOffset > endOffset ? null : leaderEpoch;
-      return new Kafka(topicId, partitionId, startOffset, newEndOffset, epoch, rowCount, schemaFingerprints);
+      return new Kafka(
+          topicId, partitionId, startOffset, newEndOffset, epoch, rowCount, schemaFingerprints);
     }
 
     public Kafka withRange(long newStartOffset, long newEndOffset) {
-      return new Kafka(topicId, partitionId, newStartOffset, newEndOffset, leaderEpoch, null, schemaFingerprints);
+      return new Kafka(
+          topicId,
+          partitionId,
+          newStartOffset,
+          newEndOffset,
+          leaderEpoch,
+          null,
+          schemaFingerprints);
     }
 
     public Kafka withSchemaFingerprints(Map<Integer, Long> fingerprints) {
-      return new Kafka(topicId, partitionId, startOffset, endOffset, leaderEpoch, expectedRowCount, fingerprints);
+      return new Kafka(
+          topicId,
+          partitionId,
+          startOffset,
+          endOffset,
+          leaderEpoch,
+          expectedRowCount,
+          fingerprints);
     }
   }
 

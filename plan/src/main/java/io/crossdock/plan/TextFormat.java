@@ -49,8 +49,8 @@ public record TextFormat(
   }
 
   /**
-   * AUTO decides by the types of the first row, and fails if it cannot. MATCH requires the columns' names, and for
-   * JSON a column for every key.
+   * AUTO decides by the types of the first row, and fails if it cannot. MATCH requires the columns'
+   * names, and for JSON a column for every key.
    */
   public enum Header {
     FALSE,

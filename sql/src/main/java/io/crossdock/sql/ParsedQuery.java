@@ -9,8 +9,7 @@ import java.util.stream.Stream;
  *
  * @param isTableName true if {@code sql} is only the name of a relation, which the query reads
  */
-public record ParsedQuery(
-    String sql, boolean isTableName, List<Operation> operations) {
+public record ParsedQuery(String sql, boolean isTableName, List<Operation> operations) {
   /** A step that the syntax tree has in addition to the text. */
   public sealed interface Operation {}
 
@@ -35,9 +34,7 @@ public record ParsedQuery(
 
   public ParsedQuery addOperation(Operation operation) {
     return new ParsedQuery(
-        sql,
-        isTableName,
-        Stream.concat(operations.stream(), Stream.of(operation)).toList());
+        sql, isTableName, Stream.concat(operations.stream(), Stream.of(operation)).toList());
   }
 
   public ParsedQuery renameColumns(List<String> names) {

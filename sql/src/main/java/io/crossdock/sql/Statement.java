@@ -332,7 +332,8 @@ public sealed interface Statement {
       implements Statement {}
 
   /** BACKUP TO. */
-  record Backup(String location, Map<String, String> options) implements Statement, ClusterCommand {}
+  record Backup(String location, Map<String, String> options)
+      implements Statement, ClusterCommand {}
 
   /** ALTER CLUSTER ADD MASTER. */
   record AddMaster(String name, String address) implements Statement, ClusterCommand {}

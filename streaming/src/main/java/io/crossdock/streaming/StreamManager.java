@@ -1,6 +1,5 @@
 package io.crossdock.streaming;
 
-import io.crossdock.streaming.offset.SchemaRecorder;
 import com.google.common.base.Ticker;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataView;
@@ -32,6 +31,7 @@ import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.streaming.checkpoint.StreamTables;
 import io.crossdock.streaming.offset.AdminClients;
 import io.crossdock.streaming.offset.GroupOffsetPublisher;
+import io.crossdock.streaming.offset.SchemaRecorder;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicIdRecorder;
 import io.crossdock.streaming.offset.TopicInspector;
@@ -177,8 +177,11 @@ public final class StreamManager implements StreamService {
     List<Split> splits = new ArrayList<>();
     List<Split.Kafka> ranges = StartupOffsets.readQueryRanges(source, topics);
     Map<Integer, Long> fingerprints =
-        ranges.isEmpty() ? Map.of() : schemaRecorder.getFingerprints(source, ranges.getFirst().topicId());
-    List<Split.Kafka> partitions = ranges.stream().map(range -> range.withSchemaFingerprints(fingerprints)).toList();
+        ranges.isEmpty()
+            ? Map.of()
+            : schemaRecorder.getFingerprints(source, ranges.getFirst().topicId());
+    List<Split.Kafka> partitions =
+        ranges.stream().map(range -> range.withSchemaFingerprints(fingerprints)).toList();
     if (!source.primaryKey().isEmpty()) {
       // The scan of a compacted range continues to the end of its partition.
       return partitions.stream()

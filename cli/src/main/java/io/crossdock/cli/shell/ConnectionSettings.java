@@ -1,14 +1,11 @@
 package io.crossdock.cli.shell;
 
-import com.google.common.net.InetAddresses;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
-import com.google.common.base.Ascii;
-import org.postgresql.ssl.DefaultJavaSSLFactory;
-import org.postgresql.Driver;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.net.InetAddresses;
 import io.crossdock.cli.command.CommandException;
 import io.crossdock.master.session.SessionFactory;
 import java.net.URLEncoder;
@@ -19,10 +16,13 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.postgresql.Driver;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /**
  * Where and as whom the shell connects, from the variables that libpq and {@code cluster env} use.

@@ -1,9 +1,10 @@
 package io.crossdock.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
-import io.crossdock.plan.SourceEncoding;
+
 import io.crossdock.connectors.schema.UnsupportedChangeException;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.SourceEncoding;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;

@@ -26,9 +26,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The scan of {@code SELECT} on a source: the events of fixed offset ranges that pass the
- * scan's filter. An invalid event fails it, unless the source skips those. A compacted range of a source with a
- * primary key extends to its partition's current end, unless it has an expected row count.
+ * The scan of {@code SELECT} on a source: the events of fixed offset ranges that pass the scan's
+ * filter. An invalid event fails it, unless the source skips those. A compacted range of a source
+ * with a primary key extends to its partition's current end, unless it has an expected row count.
  */
 public final class KafkaScanOperator implements SourceOperator {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
@@ -97,7 +97,7 @@ public final class KafkaScanOperator implements SourceOperator {
       compacted.checkTombstones(KafkaSettings.getTopic(source), range.partitionId(), startMillis);
     }
     RecordDecoder.DecodedChunk decoded = decoder.decodeChunk(chunk);
- RowBatch batch = decoded.rows();
+    RowBatch batch = decoded.rows();
     unreadRowCounts.computeIfPresent(range.partitionId(), (_, count) -> count - batch.rowCount());
     // The end of a range is reached by position, because its last offsets may hold no record.
     long nextOffset = chunk.getNextPosition().nextOffset();

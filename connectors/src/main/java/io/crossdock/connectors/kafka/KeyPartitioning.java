@@ -1,11 +1,10 @@
 package io.crossdock.connectors.kafka;
 
-import io.crossdock.kafka.RegistryClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import io.crossdock.connectors.schema.SchemaRegistry;
+import io.crossdock.kafka.RegistryClient;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.kafka;
 
-import io.crossdock.kafka.RegistryClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.connectors.json.FieldNames;
@@ -11,6 +10,7 @@ import io.crossdock.connectors.schema.MessageJson.Dialect;
 import io.crossdock.connectors.schema.PlainChanges;
 import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.connectors.schema.UnsupportedChangeException;
+import io.crossdock.kafka.RegistryClient;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.SourceEncoding;

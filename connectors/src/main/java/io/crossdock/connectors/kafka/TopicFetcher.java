@@ -1,7 +1,5 @@
 package io.crossdock.connectors.kafka;
 
-import io.crossdock.kafka.RegistryClient;
-import io.crossdock.kafka.SchemaIdSampler;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -10,6 +8,8 @@ import io.crossdock.kafka.BatchCollector;
 import io.crossdock.kafka.FetchedBatches;
 import io.crossdock.kafka.KafkaClients;
 import io.crossdock.kafka.RecordCursor;
+import io.crossdock.kafka.RegistryClient;
+import io.crossdock.kafka.SchemaIdSampler;
 import io.crossdock.kafka.StaleLeaderException;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -249,7 +249,11 @@ final class TopicFetcher implements AutoCloseable {
           }
         });
     Supplier<Set<Integer>> sampler =
-        () -> SchemaIdSampler.sampleSchemaIds(KafkaSettings.createConsumerProperties(source), KafkaSettings.getTopic(source), knownPartitionCount);
+        () ->
+            SchemaIdSampler.sampleSchemaIds(
+                KafkaSettings.createConsumerProperties(source),
+                KafkaSettings.getTopic(source),
+                knownPartitionCount);
     Set<Integer> missingIds = registry.loadSchemas(topicId, schemaIds, sampler);
     if (missingIds.isEmpty()) {
       return true;

@@ -199,7 +199,9 @@ final class AvroSchema implements MessageSchema {
     private List<String> listNames(
         Schema schema, Schema.Field field, @Nullable FieldSelection selection) {
       String newName = evolution.findNewName(schema, field);
-      if (selection == null || !selection.isRow() || (field.aliases().isEmpty() && newName == null)) {
+      if (selection == null
+          || !selection.isRow()
+          || (field.aliases().isEmpty() && newName == null)) {
         return List.of(field.name());
       }
       return Stream.concat(

@@ -1,8 +1,8 @@
 package io.crossdock.connectors.schema;
 
-import io.crossdock.kafka.RegistryClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.crossdock.kafka.RegistryClient;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.JsonScanner;

@@ -1,13 +1,12 @@
 package io.crossdock.connectors.schema;
 
-import java.time.Instant;
-import java.time.ZoneId;
 import io.crossdock.connectors.json.FieldNames;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.EventFormat.ColumnUnit;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;

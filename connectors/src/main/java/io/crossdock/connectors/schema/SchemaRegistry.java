@@ -1,14 +1,12 @@
 package io.crossdock.connectors.schema;
 
-import io.crossdock.kafka.RegistryClient.Response;
-import io.crossdock.kafka.RegistryClient;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
+import io.crossdock.kafka.RegistryClient;
+import io.crossdock.kafka.RegistryClient.Response;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.SourceEncoding;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -16,15 +14,8 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,16 +24,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 
 /**
  * The schemas that one reader has loaded from a registry with Confluent's REST API. One thread
@@ -215,8 +201,7 @@ public final class SchemaRegistry {
   private boolean tryRequestSchema(String topicId, int schemaId)
       throws IOException, InterruptedException, DescriptorValidationException {
     Response response = client.sendRequest("/schemas/ids/" + schemaId);
-    if (response.isNotFound()
-        && response.body().path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
+    if (response.isNotFound() && response.body().path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
       return false;
     }
     Map<String, String> textsByName = new LinkedHashMap<>();
@@ -255,7 +240,8 @@ public final class SchemaRegistry {
       return;
     }
     Map<String, String> textsByName = new LinkedHashMap<>();
-    collectTexts("the latest schema of " + subject, response.requireBody(), new HashSet<>(), textsByName);
+    collectTexts(
+        "the latest schema of " + subject, response.requireBody(), new HashSet<>(), textsByName);
     if (parseSchema(response.body(), textsByName) instanceof AvroSchema latest) {
       avroSchemasBySubject.put(subject, schema);
       for (AvroSchema earlier : avroSchemasBySubject.get(subject)) {
@@ -270,13 +256,16 @@ public final class SchemaRegistry {
     List<String> subjects =
         response.isNotFound()
             ? List.of()
-            : response.requireBody().valueStream()
+            : response
+                .requireBody()
+                .valueStream()
                 .map(version -> version.path("subject").asString(""))
                 .filter(subject -> !subject.isEmpty())
                 .toList();
     String topic = KafkaSettings.getTopic(source);
     return Stream.concat(
-            Stream.of(topic + "-value", topic + "-key").filter(subjects::contains), subjects.stream())
+            Stream.of(topic + "-value", topic + "-key").filter(subjects::contains),
+            subjects.stream())
         .findFirst()
         .orElse(topic + "-value");
   }
@@ -314,10 +303,10 @@ public final class SchemaRegistry {
                 .formatted(
                     formatSubjectPath(reference.path("subject").asString()),
                     reference.path("version").asInt());
-        collectTexts(referenceName, client.sendRequest(path).requireBody(), visitedNames, textsByName);
+        collectTexts(
+            referenceName, client.sendRequest(path).requireBody(), visitedNames, textsByName);
       }
     }
     textsByName.put(name, schema.path("schema").asString());
   }
-
 }

@@ -1,7 +1,5 @@
 package io.crossdock.execution.state;
 
-import io.crossdock.vector.SqlState;
-import io.crossdock.vector.QueryException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,8 @@ import io.crossdock.execution.state.ErasedChangeStore.Change;
 import io.crossdock.execution.state.ErasedChangeStore.Origin;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateKey;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,8 +118,8 @@ final class ErasedChanges {
   }
 
   /**
-   * Adds the steps that prepare {@link #supersedesChange} for the keys of {@code rows}, from
-   * their timestamps on.
+   * Adds the steps that prepare {@link #supersedesChange} for the keys of {@code rows}, from their
+   * timestamps on.
    */
   void addLookupSteps(int[] rows, IntToLongFunction keys, IntToLongFunction timestamps) {
     if (isEmpty()) {

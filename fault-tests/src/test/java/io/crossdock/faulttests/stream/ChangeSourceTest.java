@@ -2,7 +2,6 @@ package io.crossdock.faulttests.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;

@@ -1,9 +1,8 @@
 package io.crossdock.faulttests.stream;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;
@@ -79,7 +78,8 @@ class KafkaSinkLifecycleTest {
       statement.execute("BEGIN; DROP SINK busy");
       // The commit meets a message that no publication can remove.
       loseProgress("busy", "pulses");
-      assertThatThrownBy(() -> statement.execute("COMMIT")).hasMessageContaining("has not published");
+      assertThatThrownBy(() -> statement.execute("COMMIT"))
+          .hasMessageContaining("has not published");
     }
     fixture.assertRows("SELECT state FROM system.streams WHERE name = 'busy'", "failed");
   }

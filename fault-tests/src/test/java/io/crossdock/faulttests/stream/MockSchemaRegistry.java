@@ -56,7 +56,10 @@ final class MockSchemaRegistry implements AutoCloseable {
       body.put("schemaType", type);
     }
     for (String path :
-        List.of("/schemas/ids/" + ++lastSchemaId, "/subjects/" + subject + "/versions/1", "/subjects/" + subject + "/versions/latest")) {
+        List.of(
+            "/schemas/ids/" + ++lastSchemaId,
+            "/subjects/" + subject + "/versions/1",
+            "/subjects/" + subject + "/versions/latest")) {
       bodiesByPath.put(path, JsonMapper.shared().writeValueAsString(body));
     }
     return lastSchemaId;

@@ -1,12 +1,12 @@
 package io.crossdock.faulttests.stream;
 
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

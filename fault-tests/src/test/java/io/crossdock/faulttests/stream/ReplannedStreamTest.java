@@ -18,7 +18,8 @@ class ReplannedStreamTest {
     checkArchive(
         "3-text",
         fixture -> {
-          fixture.executeSql("RESUME JOB by_label FORCE", "RESUME JOB settings FORCE", "RESUME JOB labels FORCE");
+          fixture.executeSql(
+              "RESUME JOB by_label FORCE", "RESUME JOB settings FORCE", "RESUME JOB labels FORCE");
           sendEvent(fixture);
 
           fixture.assertRows("SELECT label, amount FROM labels WHERE id = 3", "ab  .|0.00");

@@ -2,11 +2,8 @@ package io.crossdock.faulttests.stream;
 
 import static io.crossdock.faulttests.stream.MockSchemaRegistry.addPrefix;
 import static java.util.stream.Collectors.joining;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crossdock.faulttests.stream.MockSchemaRegistry.Fault;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.ByteArrayOutputStream;
@@ -368,7 +365,10 @@ class SchemaRegistryTest {
     source.assertRows("id", "1");
     fixture.executeSql(
         fixture.formatCreateSource(
-            "without_outputs", "unread", "id BIGINT, total BIGINT", listOptions("format = 'avro'")));
+            "without_outputs",
+            "unread",
+            "id BIGINT, total BIGINT",
+            listOptions("format = 'avro'")));
     registry.replaceSchema(
         schemaId, registry.registerSchema("copy-value", "AVRO", ID_RECORD.replace(" ", "")));
     fixture.assertRows("SELECT id FROM without_outputs", "1");
@@ -377,12 +377,14 @@ class SchemaRegistryTest {
     fixture.executeSql("PAUSE JOB unread_view");
     fixture.getCluster().startNodes("worker-1");
     registry.replaceSchema(
-        schemaId, registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'")));
+        schemaId,
+        registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'")));
     fixture.assertRefused("TABLE unread", "58000");
     fixture.assertRefused("TABLE without_outputs", "58000");
     fixture.executeSql("CREATE MATERIALIZED VIEW later_view AS TABLE without_outputs");
     fixture.waitForRows(
-        "SELECT error LIKE '%has read another schema%' FROM system.jobs WHERE name = 'later_view'", "t");
+        "SELECT error LIKE '%has read another schema%' FROM system.jobs WHERE name = 'later_view'",
+        "t");
     fixture.executeSql("DROP SOURCE unread, without_outputs CASCADE");
   }
 
@@ -546,10 +548,11 @@ class SchemaRegistryTest {
 
   private static String[] listOptions(String options) {
     return new String[] {
-        options,
-        "schema_registry_url = '%s/'".formatted(registry.getUrl()),
-        "schema_registry_username = 'reader'",
-        "schema_registry_password = SECRET registry_password"};
+      options,
+      "schema_registry_url = '%s/'".formatted(registry.getUrl()),
+      "schema_registry_username = 'reader'",
+      "schema_registry_password = SECRET registry_password"
+    };
   }
 
   private static byte[] encodeHex(int schemaId, String digits) {

@@ -3,7 +3,6 @@ package io.crossdock.faulttests.table;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.ByteArrayInputStream;
@@ -12,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -2,8 +2,9 @@ package io.crossdock.master.catalog;
 
 import io.crossdock.metastore.catalog.MisdatedPeriod;
 import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the periods in which {@link CommitClock} has followed a minority of the clocks, because the
  * others had not registered yet. Not thread-safe.
@@ -32,7 +33,9 @@ final class ClockCorrections {
       if (Math.abs(correctionMillis) <= CommitClock.TOLERANCE_MILLIS) {
         period =
             new Period(
-                period.startMillis(), originMillis, Math.max(period.agreeingCount(), agreeingCount));
+                period.startMillis(),
+                originMillis,
+                Math.max(period.agreeingCount(), agreeingCount));
         return;
       }
       if (2 * period.agreeingCount() <= clockCount) {

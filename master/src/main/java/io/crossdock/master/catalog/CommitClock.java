@@ -1,9 +1,7 @@
 package io.crossdock.master.catalog;
 
-import io.crossdock.metastore.catalog.MisdatedPeriod;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
 import com.google.common.base.Ticker;
+import io.crossdock.metastore.catalog.MisdatedPeriod;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -12,7 +10,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The time that dates table versions: the median of this master's clock and those of the workers. A
@@ -43,8 +43,12 @@ public final class CommitClock {
   private OptionalLong stepStartMillis = OptionalLong.empty();
 
   /** {@code workerClocks} supplies a lower bound of each worker's current epoch milliseconds. */
-  public CommitClock(InstantSource wallClock, Ticker ticker, Supplier<List<Long>> workerClocks, Consumer<MisdatedPeriod> correctionListener) {
- corrections = new ClockCorrections(correctionListener);
+  public CommitClock(
+      InstantSource wallClock,
+      Ticker ticker,
+      Supplier<List<Long>> workerClocks,
+      Consumer<MisdatedPeriod> correctionListener) {
+    corrections = new ClockCorrections(correctionListener);
     this.wallClock = wallClock;
     this.ticker = ticker;
     this.workerClocks = workerClocks;
@@ -68,7 +72,8 @@ public final class CommitClock {
                 millis <= resultMillis + TOLERANCE_MILLIS
                     && millis >= resultMillis - MAX_HEARTBEAT_DELAY_MILLIS)
             .count();
-    corrections.addResult(resultMillis, monotonicMillis, (int) agreeingCount, workerMillis.size() + 1);
+    corrections.addResult(
+        resultMillis, monotonicMillis, (int) agreeingCount, workerMillis.size() + 1);
     return offset;
   }
 

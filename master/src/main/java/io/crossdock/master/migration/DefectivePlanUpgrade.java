@@ -1,7 +1,5 @@
 package io.crossdock.master.migration;
 
-import io.crossdock.sql.stream.CorrectedFunctions;
-import io.crossdock.metastore.stream.PlanDefect;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.OutputReplanner;
 import io.crossdock.metadata.ClusterVersion;
@@ -10,10 +8,12 @@ import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.PlanDefect;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.rpc.VersionRange;
+import io.crossdock.sql.stream.CorrectedFunctions;
 import io.crossdock.sql.stream.PlanDefects;
 import io.crossdock.streaming.migration.OutdatedColumns;
 import io.crossdock.streaming.migration.OutputUpgrade;
@@ -59,8 +59,10 @@ final class DefectivePlanUpgrade {
       findStoredError(output)
           .or(() ->
               findDefect(snapshot, output)
-                  .map(defect -> "%s %s; %s".formatted(ERROR_PREFIX, defect, output.describeRebuild())))
-          .ifPresent(error -> log.update(transaction -> stopOutput(transaction, output.getId(), error)));
+                  .map(defect ->
+                      "%s %s; %s".formatted(ERROR_PREFIX, defect, output.describeRebuild())))
+          .ifPresent(
+              error -> log.update(transaction -> stopOutput(transaction, output.getId(), error)));
     }
     log.update(transaction -> {
       transaction.list(CHECKS).keySet().forEach(key -> transaction.remove(CHECKS, key));
@@ -94,7 +96,7 @@ final class DefectivePlanUpgrade {
                     .stream())
             .findFirst();
     StreamPlan stored = output.spec().plan();
- return PlanDefects.findDefect(stored, stageIdsWithState, () -> current)
+    return PlanDefects.findDefect(stored, stageIdsWithState, () -> current)
         .or(() -> current.flatMap(plan -> OutdatedColumns.findDefect(output, plan)))
         .or(() ->
             current
@@ -103,7 +105,8 @@ final class DefectivePlanUpgrade {
         .or(() -> PlanDefects.findIgnoredFall(stored, OutputReplanner.getTargetKind(output)))
         .or(() ->
             ClusterVersion.getVersion(snapshot) < VersionRange.VERSION_5
-                ? CorrectedFunctions.findDefect(stored).or(() -> CorrectedFunctions.findLiteralDefect(output.streamSqlTexts()))
+                ? CorrectedFunctions.findDefect(stored)
+                    .or(() -> CorrectedFunctions.findLiteralDefect(output.streamSqlTexts()))
                 : Optional.empty())
         .or(() ->
             // The search path is not stored, so a query that plans with any path can be valid.
@@ -112,9 +115,7 @@ final class DefectivePlanUpgrade {
                 : Optional.empty());
   }
 
-  /**
-   * A plan of cluster version 4 or earlier whose query no longer plans can have any defect.
-   */
+  /** A plan of cluster version 4 or earlier whose query no longer plans can have any defect. */
   private static Optional<String> describeInvalidQuery(
       MetadataSnapshot snapshot, List<QueryException> errors) {
     if (ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5

@@ -1,7 +1,5 @@
 package io.crossdock.master.statement;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementScope;
@@ -13,6 +11,8 @@ import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.checkpoint.StoppedReaders;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Names what keeps the rows that an erasure cannot remove by itself, and the step that does. */
 final class ErasureHolders {
@@ -54,7 +54,8 @@ final class ErasureHolders {
                 && !sink.isRunning()
                 && !sink.spec().plan().readsOnlyEvents())
         .forEach(sink ->
-            holders.add("%s is stopped, and keeps its state until RESUME JOB".formatted(sink.sinkName())));
+            holders.add(
+                "%s is stopped, and keeps its state until RESUME JOB".formatted(sink.sinkName())));
     MasterContext context = scope.services().context();
     RetainedVersions.findRefusal(
             context.log().getLocalSnapshot(),

@@ -1,7 +1,5 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.metastore.garbage.SnapshotPins;
-import java.time.Instant;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
 
 import io.crossdock.catalog.DataFileInfo;
@@ -12,6 +10,7 @@ import io.crossdock.master.statement.authorization.StatementAuthorizer;
 import io.crossdock.master.statement.authorization.TableProcedures;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Redaction;
@@ -20,6 +19,7 @@ import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 
@@ -80,10 +80,12 @@ final class ProcedureHandlers {
   }
 
   private static void commitSeparately(Statement.Call expiry, StatementRun run) {
-    SqlTransaction transaction = new SqlTransaction(run.getServices().context(), Instant.now(), null);
+    SqlTransaction transaction =
+        new SqlTransaction(run.getServices().context(), Instant.now(), null);
     try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
       StatementScope scope = run.scope().withTransaction(transaction.refreshView());
-      transaction.stageChange(view -> StatementHandlers.authorizeStatement(expiry, scope.withTransaction(view)));
+      transaction.stageChange(
+          view -> StatementHandlers.authorizeStatement(expiry, scope.withTransaction(view)));
       var _ = Procedures.stageCall(expiry, scope, transaction);
       transaction.commit(run.cancellation());
     } catch (RuntimeException e) {

@@ -1,12 +1,11 @@
 package io.crossdock.master.catalog;
 
-import io.crossdock.metastore.catalog.MisdatedPeriod;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.metastore.catalog.MisdatedPeriod;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -30,7 +29,7 @@ class CommitClockTest {
             }
           },
           () -> workerMillis,
- periods::add);
+          periods::add);
 
   /**
    * Returns the error of a commit's time a minute later, 5 s after another commit. All errors are

@@ -1,11 +1,9 @@
 package io.crossdock.master.statement;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.InProcessCluster;
@@ -24,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which events an output with {@code allowed_lateness} rejects. Its name is {@code result}. */
 @Timeout(300)
@@ -62,7 +62,10 @@ class AllowedLatenessTest {
 
   @AfterEach
   void stopBrokers() throws IOException {
-    if (!runSql(session, "SELECT 1 FROM pg_tables WHERE tablename = 'final_times' AND schemaname = current_schema()").isEmpty()) {
+    if (!runSql(
+            session,
+            "SELECT 1 FROM pg_tables WHERE tablename = 'final_times' AND schemaname = current_schema()")
+        .isEmpty()) {
       runSql(session, "DROP SINK IF EXISTS result FORCE");
     }
     runSql(session, "DROP SOURCE scans CASCADE; DROP SOURCE orders CASCADE");

@@ -1,10 +1,10 @@
 package io.crossdock.master.statement;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +93,9 @@ class ErrorTableDeletionTest {
         "pin FROM events e JOIN people p ON p.code::int = e.id"
       })
   void erasureOfALookedUpTableCoversTheReasonsThatQuoteIt(String query) {
-    runSql(session, "CREATE TABLE people (id, code, pin) AS VALUES (7, 'zoe@example.com', 4710), (8, '9', 0)");
+    runSql(
+        session,
+        "CREATE TABLE people (id, code, pin) AS VALUES (7, 'zoe@example.com', 4710), (8, '9', 0)");
     runSql(session, "CREATE MATERIALIZED VIEW output AS SELECT " + query);
     broker.appendEvents(7);
     waitUntil(() -> runSql(session, "TABLE output_errors").size() == 1);

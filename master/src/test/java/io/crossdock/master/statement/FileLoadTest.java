@@ -10,9 +10,6 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.testing.ExpectedFailure;
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +57,8 @@ final class FileLoadTest {
   private static List<String> countRowsByEachStatement(Path file) {
     String source = "read_csv('%s')".formatted(file);
     runSql(session, "DROP TABLE IF EXISTS loaded; CREATE TABLE loaded (a text, b text)");
-    runSql(session, "INSERT INTO loaded SELECT x::text, y::text FROM %s f (x, y)".formatted(source));
+    runSql(
+        session, "INSERT INTO loaded SELECT x::text, y::text FROM %s f (x, y)".formatted(source));
     return List.of(
         String.valueOf(runSql(session, "SELECT * FROM " + source).size()),
         runSql(session, "SELECT count(*) FROM " + source).getFirst(),
@@ -127,7 +125,8 @@ final class FileLoadTest {
           csv @ amount\\n0.10000000000000001\\n0.30000000000000004 @ double precision|0.30000000000000004
           csv @ amount\\n1.000000000000000056e-01 @ double precision|0.1
           """)
-  void inferredTypeKeepsAllDigits(String format, String content, String expected) throws IOException {
+  void inferredTypeKeepsAllDigits(String format, String content, String expected)
+      throws IOException {
     assertThat(
             runSql(
                 session,

@@ -9,7 +9,6 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import io.crossdock.sql.Statement;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.QueryException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -474,7 +473,10 @@ class PrivilegeTest {
       assertThat(runSql(user, "TABLE counted_part")).isEmpty();
       waitUntil(() -> !runSql(admin, busyNodes).isEmpty());
       assertThat(runSql(user, busyNodes)).as("the CPU time that includes hidden rows").isEmpty();
-      assertThat(runSql(user, "SELECT DISTINCT state, coalesce(memory_used_bytes, cache_bytes, query_written_bytes, -1) FROM system.nodes"))
+      assertThat(
+              runSql(
+                  user,
+                  "SELECT DISTINCT state, coalesce(memory_used_bytes, cache_bytes, query_written_bytes, -1) FROM system.nodes"))
           .containsExactly("running|-1");
     } finally {
       runSql(admin, "DROP TABLE counted CASCADE");

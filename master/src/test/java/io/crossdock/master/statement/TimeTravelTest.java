@@ -1,19 +1,19 @@
 package io.crossdock.master.statement;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.crossdock.metastore.catalog.MisdatedPeriod;
-import java.time.Instant;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
+import io.crossdock.metastore.catalog.MisdatedPeriod;
 import io.crossdock.storage.BlobStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -1,9 +1,5 @@
 package io.crossdock.metastore.backup;
 
-import io.crossdock.metastore.catalog.Relation;
-import java.util.concurrent.ConcurrentSkipListSet;
-import static java.util.Objects.requireNonNull;
-import io.crossdock.metastore.stream.StreamOptions;
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.TableFileKind;
@@ -20,8 +16,10 @@ import io.crossdock.metastore.DurablePin;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.backup.BackupManifest.CopiedFile;
+import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.VersionRange;
 import io.crossdock.storage.BlobInfo;
@@ -45,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -169,7 +168,8 @@ public final class BackupWriter {
               tableStore,
               cancellation,
               listRoots(snapshot, config),
-              BackupManifest.buildLocation(location, snapshot.getIndex()), omitsExternalFiles);
+              BackupManifest.buildLocation(location, snapshot.getIndex()),
+              omitsExternalFiles);
       Optional<String> earlierLocation = BackupManifest.findLatest(blobStore, location);
       if (earlierLocation.isPresent()) {
         // A concurrent backup can have a later snapshot than this one.

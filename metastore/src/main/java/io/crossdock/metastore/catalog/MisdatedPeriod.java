@@ -1,13 +1,14 @@
 package io.crossdock.metastore.catalog;
 
-import io.crossdock.vector.SqlState;
-import io.crossdock.vector.QueryException;
 import io.crossdock.metadata.BackgroundUpdates;
-import io.crossdock.metadata.MetadataView;
-import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.Keyspace;
-import java.util.List;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.time.Instant;
+import java.util.List;
+
 /**
  * Table versions that a master has dated from {@code start} to {@code end}, before the clocks of
  * further workers showed that the time was {@code correctionMillis} later.

@@ -1,15 +1,16 @@
 package io.crossdock.metastore.stream;
 
-import io.crossdock.metadata.MetadataTransaction;
-import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.Keyspace;
-import org.jspecify.annotations.Nullable;
+import io.crossdock.metadata.MetadataSnapshot;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The digests of a registry's schemas that a source had when it was created or first queried.
- * With the fingerprints of its outputs, they let each new reader detect another registry at the same address.
+ * The digests of a registry's schemas that a source had when it was created or first queried. With
+ * the fingerprints of its outputs, they let each new reader detect another registry at the same
+ * address.
  */
 public record SourceSchemas(String topicId, Map<Integer, Long> fingerprints) {
   /** By source id. */

@@ -119,7 +119,7 @@ public final class StreamOptions {
                 SourceEncoding.DECIMAL_HANDLING_MODE,
                 SourceEncoding.BINARY_HANDLING_MODE,
                 SourceEncoding.ON_UNSUPPORTED_CHANGE,
- SourceEncoding.ON_INVALID_EVENT)));
+                SourceEncoding.ON_INVALID_EVENT)));
     Map<String, String> options = new TreeMap<>(source.options());
     options.putAll(EventFormat.addUnitCheck(changes));
     SourceDefinition changed = source.withOptions(options);

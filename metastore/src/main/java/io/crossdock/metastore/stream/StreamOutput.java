@@ -165,9 +165,9 @@ public record StreamOutput(
   /** Returns the statement, and the definitions of the plain views and functions within it. */
   public Stream<String> streamSqlTexts() {
     return Streams.concat(
-            Stream.of(sql),
-            functions.stream().map(function -> function.definition().body()),
-            dependencies.stream().flatMap(dependency -> Stream.ofNullable(dependency.viewSql())));
+        Stream.of(sql),
+        functions.stream().map(function -> function.definition().body()),
+        dependencies.stream().flatMap(dependency -> Stream.ofNullable(dependency.viewSql())));
   }
 
   public StreamOutput withSinkName(QualifiedName name) {

@@ -1,14 +1,12 @@
 package io.crossdock.sqltests.stream;
 
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateKey;
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,8 +105,8 @@ class DeletedKeyErasureTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0b110, 0b1001, 0})
-  void acceptsOlderChangesOfNewKeysOnlyWithTheSamePartitioning(int partitioning, @TempDir Path directory)
-      throws IOException {
+  void acceptsOlderChangesOfNewKeysOnlyWithTheSamePartitioning(
+      int partitioning, @TempDir Path directory) throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
       SimulatedOutput view = job.createOutput("totals", ORIGIN_QUERY, SimulatedJob.VIEW);
       commitChanges(job, 0, 3000, 0, 30, true, new Origin(0, 0b101));
@@ -268,7 +267,8 @@ class DeletedKeyErasureTest {
   }
 
   private static void assertUndecided(ThrowingCallable commit) {
-    assertThatThrownBy(commit).hasMessageContainingAll("a backdated record can have a new key", "SWAP");
+    assertThatThrownBy(commit)
+        .hasMessageContainingAll("a backdated record can have a new key", "SWAP");
   }
 
   /** A topic that is created again, or a truncated log, repeats offsets. */

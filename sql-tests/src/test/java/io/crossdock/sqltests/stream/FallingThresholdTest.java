@@ -1,12 +1,11 @@
 package io.crossdock.sqltests.stream;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.crossdock.sqltests.stream.IncrementalViewTest.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.sql.stream.StreamTarget;
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,20 +1,19 @@
 package io.crossdock.sqltests.stream;
 
-import java.util.stream.Stream;
-import io.crossdock.sql.stream.CorrectedFunctions;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.sql.stream.CorrectedFunctions;
 import io.crossdock.sql.stream.PlanDefects;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first expression of each case spells out the plan that 5caccb41 made of the second. */
 class StoredConversionsTest {
@@ -104,7 +103,8 @@ class StoredConversionsTest {
           SELECT N'a', 'in' || ' ', nullif('a', note), nullif(note, ' '); false
           """)
   void findsALiteralWhoseTrailingSpacesWereSignificant(String sql, boolean expected) {
-    assertThat(CorrectedFunctions.findLiteralDefect(Stream.of(sql)).isPresent()).isEqualTo(expected);
+    assertThat(CorrectedFunctions.findLiteralDefect(Stream.of(sql)).isPresent())
+        .isEqualTo(expected);
   }
 
   private static Optional<String> findDefect(String storedItems, String currentItems) {

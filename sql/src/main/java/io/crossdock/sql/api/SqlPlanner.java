@@ -107,8 +107,7 @@ public final class SqlPlanner {
         query.sql(),
         parameters,
         (converter, analyzer) ->
-            converter.convertInsert(
-                analyzer.analyzeQuery(query), tableColumns, columnNames));
+            converter.convertInsert(analyzer.analyzeQuery(query), tableColumns, columnNames));
   }
 
   /**

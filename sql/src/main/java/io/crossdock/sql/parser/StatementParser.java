@@ -256,7 +256,8 @@ final class StatementParser {
           cursor.parseIdentifier(),
           cursor.acceptTokens("for", "timestamp") ? cursor.parseString() : null);
     } else if (cursor.acceptTokens("backup", "to")) {
-      return new Statement.Backup(cursor.parseString(), new DefinitionParser(cursor, this).parseOptions());
+      return new Statement.Backup(
+          cursor.parseString(), new DefinitionParser(cursor, this).parseOptions());
     } else if (cursor.acceptTokens("wait", "for", "job")) {
       return new Statement.WaitForJob(cursor.parseIdentifier());
     } else if (cursor.acceptTokens("cancel", "job")) {
@@ -266,8 +267,7 @@ final class StatementParser {
     } else if (cursor.acceptTokens("resume", "job")) {
       QualifiedName name = cursor.parseQualifiedName();
       boolean skipsMissingOffsets = cursor.acceptTokens("skip", "missing", "offsets");
-      return new Statement.ResumeJob(
-          name, skipsMissingOffsets, cursor.acceptTokens("force"));
+      return new Statement.ResumeJob(name, skipsMissingOffsets, cursor.acceptTokens("force"));
     }
     return null;
   }

@@ -1,15 +1,16 @@
 package io.crossdock.sql.stream;
 
-import io.crossdock.vector.TypeKind;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.DataType;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.stream.StreamPlan;
-import java.util.stream.Stream;
-import java.util.Set;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /**
  * Finds the calls whose results have been corrected since 5caccb41. New events would get today's
  * results, beside the wrong rows and state of earlier ones.
@@ -47,7 +48,8 @@ public final class CorrectedFunctions {
             .filter(CorrectedFunctions::isCorrected)
             .findFirst()
             .map(call ->
-                "has rows with results of %s that have since been corrected".formatted(call.name()));
+                "has rows with results of %s that have since been corrected"
+                    .formatted(call.name()));
   }
 
   private static boolean isCorrected(Expression.Call call) {
@@ -73,9 +75,12 @@ public final class CorrectedFunctions {
                   || constants.stream().anyMatch(CORRECTED_TEMPLATE.asPredicate()));
       case String name when name.contains("similar") ->
           constants.stream().anyMatch(pattern -> pattern.contains("[:"));
-      case String name when name.startsWith("regexp_") || name.contains("~") || name.equals("substring") ->
+      case String name
+          when name.startsWith("regexp_") || name.contains("~") || name.equals("substring") ->
           constants.stream().anyMatch(CORRECTED_REGEX.asPredicate())
-              || (constants.stream().skip(1).anyMatch(flags -> flags.matches("[a-z]{0,2}n[a-z]{0,2}"))
+              || (constants.stream()
+                      .skip(1)
+                      .anyMatch(flags -> flags.matches("[a-z]{0,2}n[a-z]{0,2}"))
                   && constants.getFirst().contains("[^"));
       default -> false;
     };

@@ -1,6 +1,5 @@
 package io.crossdock.sql.stream;
 
-import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Sets;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -16,6 +15,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +48,7 @@ final class PlanConversions {
   private final Set<NumericConstant> numbers = new HashSet<>();
 
   private final Set<NumericConstant> normalizedNumbers = new HashSet<>();
+
   /** The numbers, with their scales, that are a whole column of a projection or of VALUES. */
   private final Set<BigDecimal> resultNumbers = new HashSet<>();
 
@@ -129,7 +130,8 @@ final class PlanConversions {
     return Sets.difference(other.resultNumbers, resultNumbers).stream()
         .anyMatch(exact ->
             resultNumbers.stream()
-                .anyMatch(padded -> padded.compareTo(exact) == 0 && padded.scale() > exact.scale()));
+                .anyMatch(
+                    padded -> padded.compareTo(exact) == 0 && padded.scale() > exact.scale()));
   }
 
   List<Expression.Call> getCalls() {
@@ -163,7 +165,7 @@ final class PlanConversions {
         for (List<ScalarValue> row : values.rows()) {
           for (int i = 0; i < row.size(); i++) {
             addResult(values.outputs().get(i).type(), row.get(i));
- addValue(values.outputs().get(i).type(), row.get(i), NO_CONTEXT);
+            addValue(values.outputs().get(i).type(), row.get(i), NO_CONTEXT);
           }
         }
       }

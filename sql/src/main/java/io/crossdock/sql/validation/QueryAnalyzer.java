@@ -48,9 +48,7 @@ public final class QueryAnalyzer {
   }
 
   private QueryAnalyzer(
-      RelationResolver resolver,
-      Function<RelNode, DataType> typeDeriver,
-      int viewDepth) {
+      RelationResolver resolver, Function<RelNode, DataType> typeDeriver, int viewDepth) {
     this.typeDeriver = typeDeriver;
     this.resolver = resolver;
     this.viewDepth = viewDepth;

@@ -36,8 +36,7 @@ public final class OutdatedColumns {
           && type.containsType(DataType::isUnconstrainedNumeric)
           && new OutdatedText(stored).hasConditionalScale(index)) {
         return Optional.of(
-            "stores column \"%s\" with one scale, such as 0.00 for 0"
-                .formatted(column.name()));
+            "stores column \"%s\" with one scale, such as 0.00 for 0".formatted(column.name()));
       }
     }
     return Optional.empty();

@@ -1,6 +1,5 @@
 package io.crossdock.streaming.migration;
 
-import io.crossdock.metastore.stream.PlanDefect;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -9,6 +8,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.Dependency;
+import io.crossdock.metastore.stream.PlanDefect;
 import io.crossdock.metastore.stream.RelationIndex;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;

@@ -1,25 +1,26 @@
 package io.crossdock.streaming.offset;
 
-import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.kafka.RegistryClient;
-import java.util.TreeMap;
-import java.io.IOException;
-import io.crossdock.plan.Split;
 import io.crossdock.kafka.SchemaIdSampler;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.SourceSchemas;
 import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.plan.SourceEncoding;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
+import io.crossdock.plan.SourceEncoding;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.KafkaSettings;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.crossdock.plan.SecretCipher;
-import io.crossdock.metadata.MetadataSnapshot;
-import io.crossdock.metadata.MetadataLog;
-import org.slf4j.LoggerFactory;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Stores the {@link SourceSchemas} of sources. Thread-safe. */
 public final class SchemaRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(SchemaRecorder.class);
@@ -40,9 +41,11 @@ public final class SchemaRecorder {
    */
   public Map<Integer, Long> getFingerprints(SourceDefinition source, @Nullable String topicId) {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    for (Map.Entry<String, SourceDefinition> entry : snapshot.list(StreamCatalog.SOURCES).entrySet()) {
+    for (Map.Entry<String, SourceDefinition> entry :
+        snapshot.list(StreamCatalog.SOURCES).entrySet()) {
       if (entry.getValue().name().equals(source.name())) {
-        Map<Integer, Long> fingerprints = SourceSchemas.listFingerprints(snapshot, entry.getKey(), topicId);
+        Map<Integer, Long> fingerprints =
+            SourceSchemas.listFingerprints(snapshot, entry.getKey(), topicId);
         if (fingerprints.isEmpty()) {
           startRecording(entry.getKey(), source);
         }
@@ -85,7 +88,9 @@ public final class SchemaRecorder {
     Map<Integer, Long> fingerprints = new TreeMap<>();
     for (int schemaId :
         SchemaIdSampler.sampleSchemaIds(
-            KafkaSettings.createConsumerProperties(decrypted), KafkaSettings.getTopic(source), ranges.size())) {
+            KafkaSettings.createConsumerProperties(decrypted),
+            KafkaSettings.getTopic(source),
+            ranges.size())) {
       RegistryClient.Response response = registry.sendRequest("/schemas/ids/" + schemaId);
       if (!response.isNotFound()) {
         fingerprints.put(schemaId, response.computeSchemaDigest());

@@ -1,15 +1,16 @@
 package io.crossdock.worker.stream;
 
 import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.plan.Expressions;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
-import java.util.stream.Stream;
+import io.crossdock.plan.stream.StreamPlan;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /**
  * Keeps the values of looked-up tables out of an error table, where no erasure of those tables
  * would find them. See journal/bugs/error-reason-quotes-erased-row.md.
@@ -23,12 +24,15 @@ final class LookupErrors {
 
   /** Returns {@code reason} without its quoted text, its numbers, and what follows a colon. */
   static String removeValues(String reason) {
-    String summary = DETAIL.matcher(QUOTED_TEXT.matcher(reason).replaceFirst("...")).replaceFirst("");
+    String summary =
+        DETAIL.matcher(QUOTED_TEXT.matcher(reason).replaceFirst("...")).replaceFirst("");
     String text = NUMBERS.matcher(summary).replaceAll("...");
     return text.equals(reason) ? reason : text + " (the value can be from a looked-up table)";
   }
 
-  /** Returns whether an expression of {@code transform} can fail on a value of a looked-up table. */
+  /**
+   * Returns whether an expression of {@code transform} can fail on a value of a looked-up table.
+   */
   static boolean canQuoteLookup(PlanNode transform) {
     PlanNode input = StreamPlan.findLeaf(transform);
     if (transform.findNodes(PlanNode.TableScan.class).stream().allMatch(input::equals)) {
@@ -42,7 +46,9 @@ final class LookupErrors {
         .anyMatch(expression ->
             Expressions.containsMatch(
                 expression,
-                part -> !inputColumns.containsAll(Expressions.findColumns(part)) && canFailItself(part)));
+                part ->
+                    !inputColumns.containsAll(Expressions.findColumns(part))
+                        && canFailItself(part)));
   }
 
   /** Adds the columns that are computed only from {@code columns}. */
@@ -50,7 +56,8 @@ final class LookupErrors {
     node.getInputs().forEach(input -> collectDerivedColumns(input, columns));
     if (node instanceof PlanNode.Project project) {
       project.assignments().stream()
-          .filter(assignment -> columns.containsAll(Expressions.findColumns(assignment.expression())))
+          .filter(
+              assignment -> columns.containsAll(Expressions.findColumns(assignment.expression())))
           .forEach(assignment -> columns.add(assignment.column()));
     } else if (node instanceof PlanNode.Unnest unnest
         && unnest.arrays().stream().map(Expressions::findColumns).allMatch(columns::containsAll)) {
@@ -62,7 +69,8 @@ final class LookupErrors {
     return switch (node) {
       case PlanNode.TableScan scan -> Stream.ofNullable(scan.filter());
       case PlanNode.Filter filter -> Stream.of(filter.predicate());
-      case PlanNode.Project project -> project.assignments().stream().map(PlanNode.Assignment::expression);
+      case PlanNode.Project project ->
+          project.assignments().stream().map(PlanNode.Assignment::expression);
       case PlanNode.Join join -> Stream.ofNullable(join.filter());
       case PlanNode.Unnest unnest -> unnest.arrays().stream();
       default -> Stream.empty();
@@ -72,6 +80,8 @@ final class LookupErrors {
   private static boolean canFailItself(Expression expression) {
     return FunctionRegistry.canFail(
         expression.mapChildren(operand ->
-            operand instanceof Expression.Literal ? operand : new Column(0, "operand", operand.type())));
+            operand instanceof Expression.Literal
+                ? operand
+                : new Column(0, "operand", operand.type())));
   }
 }

@@ -367,7 +367,8 @@ final class StagePipeline implements AutoCloseable {
         expiredInputs.and(lateInputs);
       }
       expiredInputs.stream()
-          .forEach(inputRow -> errorHandler.onError(inputRow, receivers.getFirst().format().getExpiryReason()));
+          .forEach(inputRow ->
+              errorHandler.onError(inputRow, receivers.getFirst().format().getExpiryReason()));
     }
 
     private RowBatch removeExpiredRows(

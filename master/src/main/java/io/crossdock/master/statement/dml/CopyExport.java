@@ -97,9 +97,7 @@ public final class CopyExport {
         CopyStatements.parseFormat(isBinary || isParquet ? Map.of() : copy.options());
     RowFormatter formatter = new RowFormatter(format, scope.settings().getTimeZone());
     boolean hasHeader = format.header() != TextFormat.Header.FALSE;
-    try (StatementResult result =
-        queryExecutor.apply(
-            copy.query())) {
+    try (StatementResult result = queryExecutor.apply(copy.query())) {
       if (isBinary) {
         return client.get().sendBinaryRows(result, scope.settings().getTimeZone());
       } else if (copy.path() == null) {

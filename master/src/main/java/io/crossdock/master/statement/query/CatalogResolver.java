@@ -377,7 +377,8 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
     if (relation.kind() == Relation.Kind.SOURCE) {
       SourceDefinition source =
           scope.services().streams().getSourceDefinition(scope.transaction(), relation);
-      return new Scan(new ScanSource.Kafka(source, hasOtherPrivileges()), convertFields(source.columns()));
+      return new Scan(
+          new ScanSource.Kafka(source, hasOtherPrivileges()), convertFields(source.columns()));
     }
     return new Scan(
         new ScanSource.IcebergTable(

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.metastore.catalog.MisdatedPeriod;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.ConcurrentCalls;
@@ -9,6 +8,7 @@ import io.crossdock.catalog.RestorePoint;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableHistory;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.metastore.catalog.MisdatedPeriod;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.ReplacedTables;
 import io.crossdock.plan.PlanNode;

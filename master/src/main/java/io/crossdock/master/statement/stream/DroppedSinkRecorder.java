@@ -1,8 +1,5 @@
 package io.crossdock.master.statement.stream;
 
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.ClusterVersion;
@@ -29,7 +26,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Stores the ranges of events that a sink leaves in its target. */

@@ -238,9 +238,7 @@ public final class OutputReplanner {
       case Statement.CreateSink sink ->
           new OutputQuery(sink.query(), StreamTarget.Kind.APPEND, sink.options());
       case Statement.CreateKafkaSink sink ->
-          new OutputQuery(
-              sink.query(),
-              getTargetKind(output), sink.options());
+          new OutputQuery(sink.query(), getTargetKind(output), sink.options());
       default ->
           throw new IllegalStateException(
               "the statement of output %s creates no view or sink".formatted(output.getId()));

@@ -1,13 +1,14 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.vector.SqlState;
-import io.crossdock.vector.QueryException;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
-import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.metastore.stream.StreamOutput;
-import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+
 /** The rows that a sink holds until they are final, or until a condition on now() passes them. */
 final class PendingRows {
   private PendingRows() {}

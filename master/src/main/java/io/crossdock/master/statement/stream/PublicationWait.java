@@ -1,28 +1,26 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.metastore.stream.StreamJobs;
-import io.crossdock.metadata.BackgroundUpdates;
-import io.crossdock.metadata.MetadataTransaction;
-import java.util.function.Consumer;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.crossdock.metadata.BackgroundUpdates;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.protocol.stream.MessageBatch;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +53,10 @@ final class PublicationWait {
     int batchCount = Outbox.listBatches(snapshot, sink.getId()).size();
     if (batchCount > 0
         || (!roundCounts.contains(sink.getId())
-            && snapshot.get(StreamCatalog.OUTPUTS, sink.getId()).filter(StreamOutput::isRunning).isPresent())) {
+            && snapshot
+                .get(StreamCatalog.OUTPUTS, sink.getId())
+                .filter(StreamOutput::isRunning)
+                .isPresent())) {
       pendingOutputId = sink.getId();
       throw new QueryException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -115,8 +116,8 @@ final class PublicationWait {
             pausedIds.stream()
                 .flatMap(outputId -> transaction.get(StreamCatalog.OUTPUTS, outputId).stream())
                 .filter(sink -> PAUSE_CAUSE.equals(sink.error()))
-                .forEach(
-                    sink -> putSink(transaction, sink.withStatus(StreamOutput.Status.RUNNING, null)));
+                .forEach(sink ->
+                    putSink(transaction, sink.withStatus(StreamOutput.Status.RUNNING, null)));
     try {
       log.update(resumption);
     } catch (QueryException _) {

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.streaming.offset.SchemaRecorder;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -18,6 +17,7 @@ import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.StreamService;
 import io.crossdock.streaming.checkpoint.RestartThrottle;
+import io.crossdock.streaming.offset.SchemaRecorder;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicInspector;
 import io.crossdock.vector.QueryException;

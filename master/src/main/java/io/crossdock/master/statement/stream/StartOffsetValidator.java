@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.metastore.stream.SourceSchemas;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -13,6 +12,7 @@ import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.SinkFilter;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
+import io.crossdock.metastore.stream.SourceSchemas;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
@@ -84,7 +84,8 @@ final class StartOffsetValidator {
           new SourceOffsets(
               start.topicId(),
               start.positions(),
-              SourceSchemas.listFingerprints(transaction.getSnapshot(), input.sourceId(), start.topicId())));
+              SourceSchemas.listFingerprints(
+                  transaction.getSnapshot(), input.sourceId(), start.topicId())));
     }
   }
 
@@ -398,7 +399,8 @@ final class StartOffsetValidator {
         .filter(range ->
             ownRanges.contains(range)
                 || ownRanges.stream()
-                    .noneMatch(own -> awaitsSuccessor(own) && own.sinkName().equals(range.sinkName())))
+                    .noneMatch(
+                        own -> awaitsSuccessor(own) && own.sinkName().equals(range.sinkName())))
         .sorted(Comparator.comparing(range -> !ownRanges.contains(range)))
         .toList();
   }

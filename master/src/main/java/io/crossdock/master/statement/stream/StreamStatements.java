@@ -1,7 +1,5 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.metastore.stream.SourceSchemas;
-import io.crossdock.metastore.stream.PlanDefect;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -21,8 +19,10 @@ import io.crossdock.metastore.stream.DroppedSinkColumns;
 import io.crossdock.metastore.stream.ErasureRequest;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
+import io.crossdock.metastore.stream.PlanDefect;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
+import io.crossdock.metastore.stream.SourceSchemas;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
@@ -388,9 +388,7 @@ final class StreamStatements {
     new DroppedSinkRecorder(transaction).recordDrop(sink, hasMessages);
     if (!sink.spec().plan().readsOnlyEvents()) {
       staged.addNotice(
-          context,
-          "sink %s has state or reads a view, so no sink can resume it"
-              .formatted(name));
+          context, "sink %s has state or reads a view, so no sink can resume it".formatted(name));
     }
     Relation errorTable = getTable(sink.errorTableId());
     DroppedErrorTables errorTables = new DroppedErrorTables(master.tableStore(), transaction);

@@ -48,7 +48,10 @@ public final class KeyedScanSharing {
   }
 
   private PlanNode replaceScans(PlanNode node) {
-    Integer id = node instanceof TableScan scan && scan.source() instanceof ScanSource.Kafka kafka ? idsBySource.get(kafka.definition()) : null;
+    Integer id =
+        node instanceof TableScan scan && scan.source() instanceof ScanSource.Kafka kafka
+            ? idsBySource.get(kafka.definition())
+            : null;
     return id == null
         ? node.mapInputs(this::replaceScans)
         : new Materialize(id, node, node.getOutputColumns());
