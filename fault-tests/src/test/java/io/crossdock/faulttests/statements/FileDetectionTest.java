@@ -106,7 +106,6 @@ class FileDetectionTest {
             "sep=;\nKiel;north\nUlm;south\n",
             "box,small\npallet,extra large\n",
             "box,fragile\npallet,\n",
-            "Kiel,true\nUlm,false\n",
             "Kiel,n/a\nUlm,5\n",
             "Kansas City,north\nUlm,south\n",
             "Kiel,city\nDenmark,country\n")) {
@@ -115,6 +114,7 @@ class FileDetectionTest {
           () -> copyFiles(TEXT_COLUMNS, CSV_HEADER + " 'auto'", content),
           "header to true or false");
     }
+    assertThat(readCsv("*", "Kiel,true\nUlm,false\n")).hasSize(2);
     assertRefused(() -> readCsv("*", "Kiel,north\n", "\n"), "header to true or false");
     assertRefused(() -> readCsv("*", "Kiel,north\n", "Ulm,south\n"), "header");
   }

@@ -142,8 +142,8 @@ class TextFileTest {
               "22P02")
           .hasMessageContaining("line 4");
       Path bare = writeFile("bare.csv", "007;1.234;01/02/26\n");
-      assertSqlState(connection, "SELECT * FROM read_csv('%s')".formatted(bare), "22P04")
-          .hasMessageContaining("option header");
+      assertSqlState(connection, "SELECT * FROM read_csv('%s')".formatted(bare), "22P02")
+          .hasMessageContainingAll("line 1", "option decimal_separator");
       assertThat(
               queryRows(
                   connection,

@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.stream;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +30,7 @@ final class MockSchemaRegistry implements AutoCloseable {
   private final Map<String, String> bodiesByPath =
       new ConcurrentHashMap<>(Map.of("/subjects", "[\"events-value\"]"));
   private final Map<String, CompletableFuture<Void>> denialsByPath = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Void>> requestsByPath = new ConcurrentHashMap<>();
   private volatile @Nullable Fault fault;
   private int lastSchemaId;
 
@@ -78,6 +80,11 @@ final class MockSchemaRegistry implements AutoCloseable {
     return denial;
   }
 
+  /** Completes at the next request for the schema. */
+  CompletableFuture<Void> watchRequest(int schemaId) {
+    return requestsByPath.computeIfAbsent("/schemas/ids/" + schemaId, _ -> new CompletableFuture<>());
+  }
+
   void setFault(@Nullable Fault newFault) {
     fault = newFault;
   }
@@ -99,9 +106,9 @@ final class MockSchemaRegistry implements AutoCloseable {
     Fault current = fault;
     CompletableFuture<Void> denial = denialsByPath.remove(exchange.getRequestURI().getPath());
     String body = denial == null ? bodiesByPath.get(exchange.getRequestURI().getPath()) : null;
-    if (denial != null) {
-      denial.complete(null);
-    }
+    Stream.of(denial, requestsByPath.remove(exchange.getRequestURI().getPath()))
+        .filter(Objects::nonNull)
+        .forEach(future -> future.complete(null));
     String expectedAuthorization =
         "Basic " + Base64.getEncoder().encodeToString("reader:p:ss".getBytes(UTF_8));
     if (current != null) {

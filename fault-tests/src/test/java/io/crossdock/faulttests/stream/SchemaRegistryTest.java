@@ -363,28 +363,28 @@ class SchemaRegistryTest {
     int schemaId = registry.registerSchema("unread-value", "AVRO", ID_RECORD);
     source.sendBytes(null, encodeAvro(schemaId, ID_RECORD, "{'id': 1}"));
     source.assertRows("id", "1");
+    CompletableFuture<Void> request = registry.watchRequest(schemaId);
     fixture.executeSql(
         fixture.formatCreateSource(
-            "without_outputs",
-            "unread",
-            "id BIGINT, total BIGINT",
-            listOptions("format = 'avro'")));
-    registry.replaceSchema(
-        schemaId, registry.registerSchema("copy-value", "AVRO", ID_RECORD.replace(" ", "")));
-    fixture.assertRows("SELECT id FROM without_outputs", "1");
+            "without_outputs", "unread", "id BIGINT, total BIGINT", listOptions("format = 'avro'")));
+    TestCluster.waitUntil("the master has read the schema", request::isDone);
 
-    fixture.getCluster().killNode("worker-1");
     fixture.executeSql("PAUSE JOB unread_view");
+    fixture.getCluster().killNode("worker-1");
     fixture.getCluster().startNodes("worker-1");
     registry.replaceSchema(
-        schemaId,
-        registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'")));
+        schemaId, registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'")));
     fixture.assertRefused("TABLE unread", "58000");
     fixture.assertRefused("TABLE without_outputs", "58000");
     fixture.executeSql("CREATE MATERIALIZED VIEW later_view AS TABLE without_outputs");
     fixture.waitForRows(
         "SELECT error LIKE '%has read another schema%' FROM system.jobs WHERE name = 'later_view'",
         "t");
+
+    // An upgraded registry can print the same schema differently.
+    registry.replaceSchema(
+        schemaId, registry.registerSchema("copy-value", "AVRO", ID_RECORD.replace(" ", "")));
+    fixture.assertRows("SELECT id FROM without_outputs", "1");
     fixture.executeSql("DROP SOURCE unread, without_outputs CASCADE");
   }
 

@@ -465,7 +465,7 @@ class StreamSafeguardsTest {
   private static void createUntimedSource(String topic, String columns, String startupMode)
       throws SQLException {
     fixture.executeSql(
-        "CREATE SOURCE %1$s (%2$s) WITH (connector = 'kafka', bootstrap_servers = '%3$s', topic = '%1$s', startup_mode = '%4$s', checkpoint_interval = '300 milliseconds')"
+        "CREATE SOURCE %1$s (%2$s) WITH (connector = 'kafka', bootstrap_servers = '%3$s', topic = '%1$s', startup_mode = '%4$s', checkpoint_interval = '300 milliseconds', on_invalid_event = 'skip')"
             .formatted(topic, columns, fixture.getCluster().getBootstrapServers(), startupMode));
   }
 
