@@ -406,7 +406,7 @@ class SchemaRegistryTest {
     restored.sendBytes(null, encodeAvro(restoredId, ID_RECORD, "{'id': 2}"));
     accepted.sendBytes(null, encodeAvro(acceptedId, ID_RECORD, "{'id': 2}"));
     fixture.waitForRows(
-        "SELECT name FROM system.jobs WHERE error LIKE '%has read another schema%' ORDER BY name",
+        "SELECT name FROM system.jobs WHERE kind = 'stream' AND error LIKE '%has read another schema%' ORDER BY name",
         "accepted_view", "restored_view");
 
     // An upgraded registry can print the same schema differently.

@@ -231,8 +231,8 @@ final class ExternalCommit {
       FileWrites.Write removal =
           new FileWrites.Write(
               transaction.getPreparingChangeIndex(),
-              new TableChange(
-                  List.of(), List.copyOf(files.getRemovedLocations()), List.of(), false));
+              new TableChange(List.of(), List.copyOf(files.getRemovedLocations()), List.of(), false)
+                  .withReadVectorsOf(scope.loadTable(table)));
       transaction.stageChange(view ->
           transaction
               .getFileWrites()
@@ -335,7 +335,8 @@ final class ExternalCommit {
                 || (!update.overwritesPartitions()
                     && conflicts.mayHaveLostPartition(version.metadataLocation())))
             && mayReadOtherFiles(scan, files, conflicts);
-    if (mayRestoreRows || files.removesRowsAfter(version.sequenceNumber())) {
+    if (mayRestoreRows
+        || files.removesRowsAfter(version.sequenceNumber(), scope.loadTable(table))) {
       throw createConflict("the overwritten rows have changed since the client's query read them");
     }
   }

@@ -51,6 +51,7 @@ final class ProcedureHandlers {
     boolean isAlone = !run.transaction().isExplicit() && !run.transaction().hasChanges();
     Procedures.findColumnErasure(call)
         .ifPresent(erasure -> {
+          new RowErasure(erasure.tableName(), run).rewriteFiles();
           eraseDroppedColumns(erasure, run);
           List<String> holders = ErasureHolders.listHolders(erasure.tableName(), run.scope());
           if (holders.isEmpty()) {
@@ -96,7 +97,7 @@ final class ProcedureHandlers {
 
   private static void eraseDroppedColumns(ColumnErasure erasure, StatementRun run) {
     SqlTransaction transaction = run.transaction();
-    StatementScope scope = run.scope();
+    StatementScope scope = run.scope().withTransaction(transaction.getView());
     List<String> locations = erasure.findFiles(scope);
     ColumnErasure separate =
         locations.isEmpty() ? null : erasure.findSeparateErasure(scope).orElse(null);
