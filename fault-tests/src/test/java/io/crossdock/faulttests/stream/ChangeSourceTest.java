@@ -206,7 +206,12 @@ class ChangeSourceTest {
   @Test
   void changesThatAreAppendedLaterKeepTheirOrder() throws Exception {
     MirroredSource source =
-        new MirroredSource(fixture, "appends", "id INTEGER PRIMARY KEY, hub INTEGER", DEBEZIUM, "tombstone_order = 'estimated'");
+        new MirroredSource(
+            fixture,
+            "appends",
+            "id INTEGER PRIMARY KEY, hub INTEGER",
+            DEBEZIUM,
+            "tombstone_order = 'estimated'");
     source.enableLogAppendTime();
     List<String> origins =
         List.of(

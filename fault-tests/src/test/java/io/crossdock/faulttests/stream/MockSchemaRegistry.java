@@ -1,6 +1,5 @@
 package io.crossdock.faulttests.stream;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -82,7 +82,8 @@ final class MockSchemaRegistry implements AutoCloseable {
 
   /** Completes at the next request for the schema. */
   CompletableFuture<Void> watchRequest(int schemaId) {
-    return requestsByPath.computeIfAbsent("/schemas/ids/" + schemaId, _ -> new CompletableFuture<>());
+    return requestsByPath.computeIfAbsent(
+        "/schemas/ids/" + schemaId, _ -> new CompletableFuture<>());
   }
 
   void setFault(@Nullable Fault newFault) {

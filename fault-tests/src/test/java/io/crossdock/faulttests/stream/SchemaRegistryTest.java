@@ -366,14 +366,18 @@ class SchemaRegistryTest {
     CompletableFuture<Void> request = registry.watchRequest(schemaId);
     fixture.executeSql(
         fixture.formatCreateSource(
-            "without_outputs", "unread", "id BIGINT, total BIGINT", listOptions("format = 'avro'")));
+            "without_outputs",
+            "unread",
+            "id BIGINT, total BIGINT",
+            listOptions("format = 'avro'")));
     TestCluster.waitUntil("the master has read the schema", request::isDone);
 
     fixture.executeSql("PAUSE JOB unread_view");
     fixture.getCluster().killNode("worker-1");
     fixture.getCluster().startNodes("worker-1");
     registry.replaceSchema(
-        schemaId, registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'")));
+        schemaId,
+        registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'")));
     fixture.assertRefused("TABLE unread", "58000");
     fixture.assertRefused("TABLE without_outputs", "58000");
     fixture.executeSql("CREATE MATERIALIZED VIEW later_view AS TABLE without_outputs");
