@@ -61,6 +61,8 @@ public final class SystemTableReader {
               "task_count",
               "http_port",
               "is_draining"),
+          "shards",
+          Set.of("shard", "role", "worker_name", "map_version"),
           "sessions",
           Set.of("pid", "user_name", "master_name", "application_name"),
           "jobs",
