@@ -1,5 +1,6 @@
 package io.crossdock.protocol;
 
+import io.crossdock.exchange.RangeHolders;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.plan.CpuShare;
@@ -62,6 +63,7 @@ public sealed interface MasterMessage {
    * @param inlineLimitBytes an output up to this size is returned in {@code TaskFinished} and not
    *     stored
    * @param copyExchanges by stage id, for this stage and its inputs if they have a bucketed copy
+   * @param rangeHolders by stage id, for this stage and its inputs if their outputs may be large
    */
   record StartStage(
       String jobId,
@@ -76,7 +78,8 @@ public sealed interface MasterMessage {
       boolean hasSmallInputs,
       Replication replication,
       int inlineLimitBytes,
-      Map<Integer, CopyExchange> copyExchanges)
+      Map<Integer, CopyExchange> copyExchanges,
+      Map<Integer, RangeHolders> rangeHolders)
       implements MasterMessage {}
 
   /**
@@ -95,6 +98,30 @@ public sealed interface MasterMessage {
 
   /** Starts attempts. The worker queues those that exceed its task slots for their class. */
   record StartTasks(List<TaskAssignment> tasks) implements MasterMessage {}
+
+  /** Answers a {@link WorkerMessage.ClaimShards}. */
+  record GrantShards(AttemptId attempt, ShardGrant grant) implements MasterMessage {}
+
+  /**
+   * Changes the split blocks that the worker keeps for this connection. The master tracks them, so
+   * a scan needs no request for a missing block.
+   */
+  record UpdateSplitCache(long[] evictedBlockIds, List<BlockPart> addedParts)
+      implements MasterMessage {}
+
+  /** The splits of a block that are in the worker's shards, and their indexes in the block. */
+  record BlockPart(long blockId, List<Split> splits, int[] indexes) {}
+
+  /**
+   * Follows {@link StartStage}, and names the input of the stage's divided scan. The worker has a
+   * part of each block in its cache.
+   *
+   * @param selections by index in {@code blockIds}, the selected splits of the blocks that are not
+   *     read whole, as in {@link java.util.BitSet#toLongArray}
+   */
+  record AttachSplits(
+      String jobId, long epoch, int stageId, long[] blockIds, Map<Integer, long[]> selections)
+      implements MasterMessage {}
 
   /** Stops an attempt and deletes its output, also if it has finished. No report follows. */
   record CancelTask(AttemptId attempt) implements MasterMessage {}

@@ -5,7 +5,6 @@ import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Operator;
-import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.pipeline.FragmentFactory;
 import io.crossdock.execution.pipeline.PlanCompiler;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,35 +80,32 @@ final class StageTaskFactory implements TaskOperatorFactory {
     }
     SourceOperator source =
         task.morsels.isPartitionRoot(node)
-            ? repeatForPartitions(sourceFactory)
+            ? task.morsels.repeatForPartitions(
+                driverIndex,
+                next -> {
+                  partitions = next;
+                  return sourceFactory.get();
+                })
             : sourceFactory.get();
     return node == task.stage.root && task.morsels.getDriverCount() > 1
         ? task.merger.mergeOutput(source)
         : source;
   }
 
-  private SourceOperator repeatForPartitions(Supplier<SourceOperator> sourceFactory) {
-    return new SequentialSource() {
-      @Override
-      protected @Nullable SourceOperator createNextSource() {
-        PartitionRange next = task.morsels.pollPartitions(driverIndex);
-        if (next == null) {
-          return null;
-        }
-        partitions = next;
-        return sourceFactory.get();
-      }
-    };
-  }
-
-  private MorselSource openMorsels(PlanNode.TableScan scan) {
+  /**
+   * Returns the rows that {@code scanFactory} produces from this driver's input of {@code scan}.
+   */
+  private SourceOperator scanMorsels(
+      PlanNode.TableScan scan, Function<MorselSource, SourceOperator> scanFactory) {
     if (scan.isReplicated()) {
-      return MorselSource.ofSplits(stage.replicatedSplits().getOrDefault(scan.scanId(), List.of()));
+      return scanFactory.apply(
+          MorselSource.ofSplits(stage.replicatedSplits().getOrDefault(scan.scanId(), List.of())));
     }
     if (fragmentMorsels != null) {
-      return fragmentMorsels.getOrDefault(scan.scanId(), MorselSource.ofSplits(List.of()));
+      return scanFactory.apply(
+          fragmentMorsels.getOrDefault(scan.scanId(), MorselSource.ofSplits(List.of())));
     }
-    MorselSource shared = task.morsels.findScanMorsels(scan.scanId(), driverIndex);
+    SourceOperator shared = task.morsels.tryScanMorsels(scan.scanId(), driverIndex, scanFactory);
     if (shared != null) {
       return shared;
     }
@@ -116,7 +113,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
         stage.stage().ranges() == null
             ? assignment.splits()
             : assignment.getRangeSplits(partitions.first());
-    return MorselSource.ofSplits(splits.getOrDefault(scan.scanId(), List.of()));
+    return scanFactory.apply(MorselSource.ofSplits(splits.getOrDefault(scan.scanId(), List.of())));
   }
 
   @Override
@@ -128,7 +125,10 @@ final class StageTaskFactory implements TaskOperatorFactory {
             : ranges.restrictScan(scan, partitions.first());
     return exchanges.removeCopiedRows(
         new CountingSource(
-            worker.connectors().createScan(restricted, openMorsels(scan), runtimeFilters, context),
+            scanMorsels(
+                scan,
+                morsels ->
+                    worker.connectors().createScan(restricted, morsels, runtimeFilters, context)),
             inputRowCount));
   }
 
@@ -158,7 +158,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
         .connectors()
         .getParquetConnector()
         .tryReuseAggregates(
-            node, stage.replicatedSplits(), this::openMorsels, fragmentFactory, context);
+            node, stage.replicatedSplits(), this::scanMorsels, fragmentFactory, context);
   }
 
   @Override

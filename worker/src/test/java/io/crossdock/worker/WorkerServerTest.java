@@ -171,6 +171,7 @@ class WorkerServerTest {
             false,
             replication,
             0,
+            Map.of(),
             Map.of()));
   }
 
@@ -248,7 +249,8 @@ class WorkerServerTest {
             1,
             inputMegabytes << 20,
             List.of(),
-            Map.of());
+            Map.of(),
+            null);
     consumer.send(Lane.CONTROL, new StartTasks(List.of(task)));
 
     assertThat(master.takeReport(TaskFinished.class).metrics().outputRowCount()).isEqualTo(10_000);

@@ -40,6 +40,10 @@ public final class Pipeline implements SourceOperator {
     return operator.isReady() ? operator.pollOutput() : null;
   }
 
+  public Operator getOperator() {
+    return operator;
+  }
+
   /** Returns whether the operator has received all of its input. */
   public boolean isSourceFinished() {
     return source == null;

@@ -9,7 +9,6 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.protocol.stream.MessageBatch;
 import io.crossdock.vector.QueryException;
@@ -127,6 +126,5 @@ final class PublicationWait {
 
   private static void putSink(MetadataTransaction transaction, StreamOutput sink) {
     transaction.put(StreamCatalog.OUTPUTS, sink.getId(), sink);
-    StreamJobs.advanceEpoch(transaction, sink.spec().jobId());
   }
 }
