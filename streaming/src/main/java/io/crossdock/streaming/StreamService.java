@@ -33,7 +33,6 @@ public interface StreamService extends AutoCloseable {
   /** Returns the client that reads the offsets of topics. */
   TopicInspector getTopicInspector();
 
-
   SchemaRecorder getSchemaRecorder();
 
   /** Returns the definition of a relation of kind SOURCE. */
