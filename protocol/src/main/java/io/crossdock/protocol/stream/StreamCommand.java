@@ -34,6 +34,7 @@ public sealed interface StreamCommand {
   /**
    * One worker's part of a deployment.
    *
+   * @param isAttached see {@link Barrier}
    * @param sources by relation id
    * @param firstReaderIndexes by source id, the worker index of partition 0. Constant in an epoch
    * @param workers the workers of the job, which divide the partitions of each source
@@ -42,8 +43,7 @@ public sealed interface StreamCommand {
    *     none
    * @param clusterVersion that of the deployment's start
    */
-  record Deploy(
-      DeploymentId id,
+  record Deploy(DeploymentId id, boolean isAttached,
       Map<String, SourceDefinition> sources,
       Map<String, Integer> firstReaderIndexes,
       List<NodeAddress> workers,

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -294,7 +295,7 @@ final class CheckpointLog {
         .forEach((outputId, version) -> {
           var _ = transaction.get(StreamCatalog.OUTPUTS, outputId);
           if (!deployment.getStaleIds().contains(outputId)
-              && OutputGroup.getVersion(transaction.getSnapshot(), outputId) != version) {
+              && !Rescale.acceptsVersion(transaction.getSnapshot(), outputId, version)) {
             throw new OutputsChangedException();
           }
         });

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import java.util.HashMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -24,14 +25,14 @@ import java.util.stream.Collectors;
  * A group of outputs as of its last completed checkpoint.
  *
  * @param outputs the members that take input
+ * @param hasLongFirstCheckpoint whether that includes a large scan or rewrite
  * @param resetTableIds the tables of those that an erasure has reset. See {@link StoppedReaders}
  */
 record DeploymentStart(
     OutputGroup group,
     List<StreamOutput> outputs,
     Set<String> resetTableIds,
-    Map<String, UncommittedRewrite> rewrites,
-    ViewReaders views,
+    boolean hasLongFirstCheckpoint, Map<String, UncommittedRewrite> rewrites, ViewReaders views,
     TableReaders tableReaders,
     Publications publications,
     long firstCheckpointId,
@@ -86,13 +87,12 @@ record DeploymentStart(
 
     ViewReaders views = new ViewReaders(snapshot, tables, outputs);
     TableReaders tableReaders = new TableReaders(snapshot, tables, outputs);
-    Map<String, UncommittedRewrite> rewrites =
-        StateRewrites.planRewrites(
+    Map<String, Long> scanBytes = new HashMap<>();
+ outputs.forEach(output -> scanBytes.put(output.getId(), views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output)));
+ Map<String, UncommittedRewrite> rewrites = StateRewrites.planRewrites(
             snapshot,
             outputs,
-            output ->
-                views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output),
-            checkpointId);
+            output -> scanBytes.getOrDefault(output.getId(), 0L), checkpointId);
     Set<String> runningIds = outputs.stream().map(StreamOutput::getId).collect(Collectors.toSet());
     views.detachReaders(
         transaction,
@@ -104,9 +104,7 @@ record DeploymentStart(
     return new DeploymentStart(
         group,
         List.copyOf(outputs),
-        resetTableIds,
-        rewrites,
-        views,
+        resetTableIds, outputs.stream().filter(output -> !rewrites.containsKey(output.getId())).anyMatch(output -> StateRewrites.isLarge(snapshot, output, scanBytes.getOrDefault(output.getId(), 0L))), rewrites, views,
         tableReaders,
         publications,
         checkpointId,

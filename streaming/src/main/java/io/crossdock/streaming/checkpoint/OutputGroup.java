@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.Rescale;
 import com.google.common.collect.Maps;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
@@ -53,11 +54,15 @@ record OutputGroup(List<StreamOutput> members, Map<String, Long> versions) {
     return versions.keySet();
   }
 
-  /** Returns the members that have changed in {@code snapshot}, and their readers at any depth. */
+  boolean hasOtherVersions(MetadataSnapshot snapshot) {
+ return versions.entrySet().stream().anyMatch(entry -> getVersion(snapshot, entry.getKey()) != entry.getValue());
+ }
+
+ /** Returns the members that have changed in {@code snapshot}, and their readers at any depth. */
   Set<String> findStaleIds(MetadataSnapshot snapshot) {
     Set<String> staleIds = new HashSet<>();
     versions.forEach((outputId, version) -> {
-      if (getVersion(snapshot, outputId) != version) {
+      if (!Rescale.acceptsVersion(snapshot, outputId, version)) {
         staleIds.add(outputId);
       }
     });

@@ -75,7 +75,7 @@ final class StateRewrites {
         continue;
       }
       long byteCount = scanBytes.applyAsLong(output);
-      if (byteCount <= MAX_CHECKPOINT_SCAN_BYTES && !needsLargeRewrite(snapshot, output)) {
+      if (!isLarge(snapshot, output, byteCount)) {
         continue;
       }
       // Without a scan, the rewrite changes no row.
@@ -103,7 +103,11 @@ final class StateRewrites {
     return ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5;
   }
 
-  /** Returns those of {@code outputs} that read {@code view}, at any depth. */
+  static boolean isLarge(MetadataSnapshot snapshot, StreamOutput output, long scanBytes) {
+ return scanBytes > MAX_CHECKPOINT_SCAN_BYTES || needsLargeRewrite(snapshot, output);
+ }
+
+ /** Returns those of {@code outputs} that read {@code view}, at any depth. */
   private static List<StreamOutput> listReaders(StreamOutput view, List<StreamOutput> outputs) {
     List<StreamOutput> found = new ArrayList<>(List.of(view));
     Set<String> foundIds = new HashSet<>();

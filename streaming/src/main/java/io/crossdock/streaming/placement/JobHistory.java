@@ -119,7 +119,11 @@ public final class JobHistory {
     }
   }
 
-  /** Returns true if the job did not wait for the output at its last checkpoint. */
+  public synchronized void detachOutput(String outputId) {
+ detachedOutputIds.add(outputId);
+ }
+
+ /** Returns true if the job did not wait for the output at its last checkpoint. */
   public synchronized boolean isDetached(String outputId) {
     return detachedOutputIds.contains(outputId);
   }

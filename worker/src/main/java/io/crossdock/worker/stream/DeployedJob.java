@@ -65,10 +65,10 @@ final class DeployedJob {
 
   void startDeployments(List<StreamCommand.Deploy> deploys, StateBudget budget) {
     deleteUnreferencedSegments(deploys);
-    boolean isFirstStart = deployments.isEmpty();
+    
     List<Subscription> subscriptions = new ArrayList<>();
     for (StreamCommand.Deploy deploy : deploys) {
-      LocalDeployment deployment = new LocalDeployment(this, deploy, budget, isFirstStart);
+      LocalDeployment deployment = new LocalDeployment(this, deploy, budget);
       deployments.put(deploy.id().number(), deployment);
       subscriptions.addAll(deployment.getSubscriptions());
       deployment.startKeyedTasks();

@@ -62,9 +62,7 @@ final class LocalDeployment {
 
   /** Creates the tasks, without starting them. */
   LocalDeployment(
-      DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget, boolean isAttached) {
-    this.job = job;
-    this.isAttached = isAttached;
+      DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget) { this.job = job; isAttached = deploy.isAttached();
     this.deploy = deploy;
     worker = job.getWorker();
     graph = new JobGraph(deploy);

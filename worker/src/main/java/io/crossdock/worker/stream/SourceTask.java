@@ -48,7 +48,10 @@ final class SourceTask extends StreamTask {
    */
   private static final Duration MAX_BARRIER_DELAY = Duration.ofSeconds(1);
 
-  private static final long SPLIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A barrier waits this long for attached members to reach the same offsets. */
+ private static final Duration MAX_CATCH_UP_WAIT = Duration.ofSeconds(5);
+
+ private static final long SPLIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SourceTasks tasks;
   private final EndOffsetMonitor monitor;
@@ -73,7 +76,8 @@ final class SourceTask extends StreamTask {
   private long eventCount;
   private long recordMillis = -1;
   private long splitCheckNanos = System.nanoTime();
-  private CompletableFuture<?> splitTimer = CompletableFuture.completedFuture(true);
+  private CompletableFuture<Boolean> catchUpTimer = CompletableFuture.completedFuture(true);
+ private CompletableFuture<?> splitTimer = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> barrierTimer = CompletableFuture.completedFuture(true);
 
   SourceTask(
@@ -235,15 +239,22 @@ final class SourceTask extends StreamTask {
       delayBarrier(
           CompletableFuture.anyOf(reader.getStartFuture(), startTimer(MAX_LOAD_WAIT.toNanos())));
     }
-    for (Subscription member : members) {
-      if (!member.hasStartedInterval()) {
+    if (catchUpTimer.isDone() && !haveEqualPositions()) {
+ catchUpTimer = startTimer(MAX_CATCH_UP_WAIT.toNanos());
+ delayBarrier(catchUpTimer);
+ }
+ for (Subscription member : members) { if (!member.hasStartedInterval()) {
         addIntervalStart(member, member.getDeployment().getDeploy().interval());
         busyMembers.add(member);
       }
     }
   }
 
-  /** Starts the barriers of the members without steps. */
+  private boolean haveEqualPositions() {
+ return members.stream().filter(member -> member.getDeployment().isAttached()).map(SourceTask::getPosition).distinct().limit(2).count() < 2;
+ }
+
+ /** Starts the barriers of the members without steps. */
   private void scanMembers(List<CompletableFuture<?>> blockers) {
     needsMemberScan = false;
     for (Subscription member : List.copyOf(members)) {
@@ -294,7 +305,8 @@ final class SourceTask extends StreamTask {
 
   /** Requires that no member has a step. */
   private boolean continueReading(List<CompletableFuture<?>> blockers) {
-    if (hasPassedBarrier) {
+    if (!catchUpTimer.isDone() && haveEqualPositions()) { catchUpTimer.complete(true); return true; }
+ if (hasPassedBarrier) {
       hasPassedBarrier = false;
       tasks.setMonitoredPartitions(
           this,
@@ -519,7 +531,7 @@ final class SourceTask extends StreamTask {
     barrierTimer = CompletableFuture.allOf(barrierTimer, future);
   }
 
-  private static CompletableFuture<?> startTimer(long nanos) {
+  private static CompletableFuture<Boolean> startTimer(long nanos) {
     return new CompletableFuture<Boolean>().completeOnTimeout(true, nanos, TimeUnit.NANOSECONDS);
   }
 

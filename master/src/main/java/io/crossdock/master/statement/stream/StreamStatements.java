@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metastore.stream.Rescale;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -240,7 +241,9 @@ final class StreamStatements {
     StreamOutput output = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
     OutputSpec spec = output.spec();
     int keyGroupCount = StreamOptions.getKeyGroupCount(changes, spec.plan(), spec.keyGroupCount());
-    putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
+    boolean isFirstChange = !transaction.listWrittenKeys(StreamCatalog.OUTPUTS).contains(output.getId());
+ putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
+ if (isFirstChange) { Rescale.recordRescale(transaction, output.getId()); }
   }
 
   private void dropObject(Statement.Drop drop, QualifiedName name) {
@@ -355,6 +358,7 @@ final class StreamStatements {
     }
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     transaction.remove(OutputCounters.KEYSPACE, output.getId());
+ Rescale.removeRescale(transaction, output.getId());
     StreamJobs.regroupOutputs(transaction);
     if (output.spec().plan().readsOnlyTables()) {
       removeJob(output.getId());
@@ -536,7 +540,8 @@ final class StreamStatements {
   private void putOutput(StreamOutput output) {
     FailedJoins.cancelResume(transaction, output.tableId());
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
-    transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
+    Rescale.removeRescale(transaction, output.getId());
+ transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
   }
 
   /**
