@@ -171,6 +171,7 @@ class WorkerServerTest {
             false,
             replication,
             0,
+            Map.of(),
             Map.of()));
   }
 
