@@ -59,8 +59,8 @@ public final class StreamJobs {
    * job's other outputs continue.
    */
   public static void restartOutput(MetadataTransaction transaction, String outputId) {
- Rescale.removeRescale(transaction, outputId);
- transaction.put(
+    Rescale.removeRescale(transaction, outputId);
+    transaction.put(
         StreamCatalog.OUTPUTS,
         outputId,
         transaction.get(StreamCatalog.OUTPUTS, outputId).orElseThrow());

@@ -43,7 +43,9 @@ public sealed interface StreamCommand {
    *     none
    * @param clusterVersion that of the deployment's start
    */
-  record Deploy(DeploymentId id, boolean isAttached,
+  record Deploy(
+      DeploymentId id,
+      boolean isAttached,
       Map<String, SourceDefinition> sources,
       Map<String, Integer> firstReaderIndexes,
       List<NodeAddress> workers,

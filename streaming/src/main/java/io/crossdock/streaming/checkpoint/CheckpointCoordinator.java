@@ -327,7 +327,9 @@ public final class CheckpointCoordinator {
             starts, advanceClocks(checkpointLog.getNextCheckpointId() + (isPackOpen ? 0 : 1)));
       }
       // A series of statements must not starve the checkpoints.
-      if (state == State.RUNNING && CheckpointSchedule.compute(deployments.getAll(), nowMillis).triggerMillis() <= nowMillis) {
+      if (state == State.RUNNING
+          && CheckpointSchedule.compute(deployments.getAll(), nowMillis).triggerMillis()
+              <= nowMillis) {
         triggerCheckpoint();
       }
     } else if (schedule.triggerMillis() <= nowMillis) {

@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -13,6 +12,7 @@ import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;
 import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.PackPrefix;
+import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;

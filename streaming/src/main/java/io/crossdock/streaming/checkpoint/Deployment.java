@@ -131,7 +131,9 @@ record Deployment(
 
   /** Returns the part of each worker. */
   List<StreamCommand.Deploy> buildCommands(
-      DeploymentStart start, boolean isAttached, Map<String, Integer> firstReaderIndexes,
+      DeploymentStart start,
+      boolean isAttached,
+      Map<String, Integer> firstReaderIndexes,
       CheckpointInterval interval,
       @Nullable String packPrefix) {
     List<List<StreamCommand.OutputState>> outputStates =
@@ -139,7 +141,9 @@ record Deployment(
     Map<String, SourceDefinition> sources = start.getSources();
     return IntStream.range(0, workers.size())
         .mapToObj(index ->
-            new StreamCommand.Deploy(id, isAttached,
+            new StreamCommand.Deploy(
+                id,
+                isAttached,
                 sources,
                 Map.copyOf(Maps.filterKeys(firstReaderIndexes, sources::containsKey)),
                 workers,

@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import java.util.HashMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -15,6 +14,7 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.streaming.placement.SmallOutputs;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,9 @@ record DeploymentStart(
     OutputGroup group,
     List<StreamOutput> outputs,
     Set<String> resetTableIds,
-    boolean hasLongFirstCheckpoint, Map<String, UncommittedRewrite> rewrites, ViewReaders views,
+    boolean hasLongFirstCheckpoint,
+    Map<String, UncommittedRewrite> rewrites,
+    ViewReaders views,
     TableReaders tableReaders,
     Publications publications,
     long firstCheckpointId,
@@ -88,11 +90,13 @@ record DeploymentStart(
     ViewReaders views = new ViewReaders(snapshot, tables, outputs);
     TableReaders tableReaders = new TableReaders(snapshot, tables, outputs);
     Map<String, Long> scanBytes = new HashMap<>();
- outputs.forEach(output -> scanBytes.put(output.getId(), views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output)));
- Map<String, UncommittedRewrite> rewrites = StateRewrites.planRewrites(
-            snapshot,
-            outputs,
-            output -> scanBytes.getOrDefault(output.getId(), 0L), checkpointId);
+    outputs.forEach(output ->
+        scanBytes.put(
+            output.getId(),
+            views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output)));
+    Map<String, UncommittedRewrite> rewrites =
+        StateRewrites.planRewrites(
+            snapshot, outputs, output -> scanBytes.getOrDefault(output.getId(), 0L), checkpointId);
     Set<String> runningIds = outputs.stream().map(StreamOutput::getId).collect(Collectors.toSet());
     views.detachReaders(
         transaction,
@@ -104,7 +108,14 @@ record DeploymentStart(
     return new DeploymentStart(
         group,
         List.copyOf(outputs),
-        resetTableIds, outputs.stream().filter(output -> !rewrites.containsKey(output.getId())).anyMatch(output -> StateRewrites.isLarge(snapshot, output, scanBytes.getOrDefault(output.getId(), 0L))), rewrites, views,
+        resetTableIds,
+        outputs.stream()
+            .filter(output -> !rewrites.containsKey(output.getId()))
+            .anyMatch(output ->
+                StateRewrites.isLarge(
+                    snapshot, output, scanBytes.getOrDefault(output.getId(), 0L))),
+        rewrites,
+        views,
         tableReaders,
         publications,
         checkpointId,

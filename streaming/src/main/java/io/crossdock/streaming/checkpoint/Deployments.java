@@ -133,10 +133,13 @@ final class Deployments {
       Set<String> staleIds = plan.group().findStaleIds(snapshot);
       if (plan.outputs().stream().allMatch(output -> staleIds.contains(output.getId()))) {
         stopDeployment(deployment);
-      } else if (deployment.isLagging() && plan.group().hasOtherVersions(snapshot) && staleIds.isEmpty()) {
- // A rescale can be the remedy for a long checkpoint.
- stopDeployment(deployment);
- } else if (plan.group().hasOtherVersions(snapshot) || !plan.hasRewrites()) { // A new reader waits for the restart that follows a rewrite.
+      } else if (deployment.isLagging()
+          && plan.group().hasOtherVersions(snapshot)
+          && staleIds.isEmpty()) {
+        // A rescale can be the remedy for a long checkpoint.
+        stopDeployment(deployment);
+      } else if (plan.group().hasOtherVersions(snapshot)
+          || !plan.hasRewrites()) { // A new reader waits for the restart that follows a rewrite.
         deployment.markOutdated(staleIds, nowMillis);
       }
     }
@@ -174,8 +177,8 @@ final class Deployments {
     Map<String, Map<KeyGroupId, Integer>> assignments = assignKeyGroups(starts);
     List<List<StreamCommand.Deploy>> commands = new ArrayList<>();
     List<RuntimeException> failures = new ArrayList<>();
- boolean hasAttachedStart = false;
-    
+    boolean hasAttachedStart = false;
+
     for (DeploymentStart start : starts) {
       if (!start.needsTasks()) {
         stoppedGroups.add(start.group());
@@ -199,15 +202,13 @@ final class Deployments {
                 nowMillis);
         CheckpointInterval interval = plan.buildInterval(log, start.firstCheckpointId(), settings);
         boolean isAttached = startsAttached(start);
- commands.add(plan.buildCommands(start, isAttached, firstReaderIndexes, interval, packPrefix));
- hasAttachedStart |= isAttached;
+        commands.add(
+            plan.buildCommands(start, isAttached, firstReaderIndexes, interval, packPrefix));
+        hasAttachedStart |= isAttached;
         running.put(
             plan.id().number(),
             new RunningDeployment(
-                plan,
-                interval,
-                dueMillis,
-                new Attachment(isAttached, nowMillis)));
+                plan, interval, dueMillis, new Attachment(isAttached, nowMillis)));
         LOGGER.info(
             "Stream deployment {} runs {} outputs on {} from checkpoint {}",
             plan.id(),
@@ -221,10 +222,10 @@ final class Deployments {
       }
     }
     if (hasAttachedStart) {
- // It first joins the readers of the others.
- running.values().forEach(deployment -> deployment.postponeCheckpoint(dueMillis));
- }
- for (int index = 0; index < workers.size() && !commands.isEmpty(); index++) {
+      // It first joins the readers of the others.
+      running.values().forEach(deployment -> deployment.postponeCheckpoint(dueMillis));
+    }
+    for (int index = 0; index < workers.size() && !commands.isEmpty(); index++) {
       int workerIndex = index;
       sender.accept(
           workers.get(index),
@@ -245,14 +246,16 @@ final class Deployments {
   }
 
   /** An output that has never committed can have a long first checkpoint. */
-  private boolean startsAttached(DeploymentStart start) { return !start.hasLongFirstCheckpoint() && start.outputs().stream()
-        .allMatch(output ->
-            !history.isDetached(output.getId())
-                && start
-                    .snapshot()
-                    .get(OutputCounters.KEYSPACE, output.getId())
-                    .map(OutputCounters::lastCommitId)
-                    .isPresent());
+  private boolean startsAttached(DeploymentStart start) {
+    return !start.hasLongFirstCheckpoint()
+        && start.outputs().stream()
+            .allMatch(output ->
+                !history.isDetached(output.getId())
+                    && start
+                        .snapshot()
+                        .get(OutputCounters.KEYSPACE, output.getId())
+                        .map(OutputCounters::lastCommitId)
+                        .isPresent());
   }
 
   void startPublications(RunningDeployment deployment) {
@@ -265,7 +268,7 @@ final class Deployments {
    */
   void restartOutputs(Collection<String> outputIds, long millis) {
     outputIds.forEach(outputId -> restartMillis.put(outputId, millis));
- outputIds.forEach(history::detachOutput);
+    outputIds.forEach(history::detachOutput);
     list(deployment -> !Collections.disjoint(deployment.getPlan().group().getIds(), outputIds))
         .forEach(this::stopDeployment);
     startMillis = Long.MIN_VALUE;
@@ -287,7 +290,7 @@ final class Deployments {
           .filter(StreamOutput::isRunning)
           .isEmpty()) {
         stoppedIds.add(output.getId());
- history.detachOutput(output.getId());
+        history.detachOutput(output.getId());
       }
     }
     StreamCommand command = new StreamCommand.StopDeployment(job, plan.id().number(), stoppedIds);

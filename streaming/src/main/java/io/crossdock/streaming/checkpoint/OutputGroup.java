@@ -1,11 +1,11 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.Rescale;
 import com.google.common.collect.Maps;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import java.util.ArrayList;
@@ -55,10 +55,11 @@ record OutputGroup(List<StreamOutput> members, Map<String, Long> versions) {
   }
 
   boolean hasOtherVersions(MetadataSnapshot snapshot) {
- return versions.entrySet().stream().anyMatch(entry -> getVersion(snapshot, entry.getKey()) != entry.getValue());
- }
+    return versions.entrySet().stream()
+        .anyMatch(entry -> getVersion(snapshot, entry.getKey()) != entry.getValue());
+  }
 
- /** Returns the members that have changed in {@code snapshot}, and their readers at any depth. */
+  /** Returns the members that have changed in {@code snapshot}, and their readers at any depth. */
   Set<String> findStaleIds(MetadataSnapshot snapshot) {
     Set<String> staleIds = new HashSet<>();
     versions.forEach((outputId, version) -> {

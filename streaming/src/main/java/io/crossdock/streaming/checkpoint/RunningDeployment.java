@@ -35,7 +35,7 @@ final class RunningDeployment {
   private long timeoutMillis;
   private long lastDurationMillis;
   private boolean isLagging;
- private boolean isPostponed;
+  private boolean isPostponed;
 
   RunningDeployment(
       Deployment plan, CheckpointInterval interval, long dueMillis, Attachment attachment) {
@@ -125,13 +125,15 @@ final class RunningDeployment {
     dueMillis = Math.min(dueMillis, nowMillis);
   }
 
-  /** Only the first call after a checkpoint has an effect, so restarts cannot starve the next one. */
- void postponeCheckpoint(long millis) {
- dueMillis = isPostponed ? dueMillis : Math.max(dueMillis, millis);
- isPostponed = true;
- }
+  /**
+   * Only the first call after a checkpoint has an effect, so restarts cannot starve the next one.
+   */
+  void postponeCheckpoint(long millis) {
+    dueMillis = isPostponed ? dueMillis : Math.max(dueMillis, millis);
+    isPostponed = true;
+  }
 
- long getTriggerMillis() {
+  long getTriggerMillis() {
     return triggerMillis;
   }
 
@@ -189,7 +191,7 @@ final class RunningDeployment {
     dueMillis = nowMillis + intervalMillis;
     timeoutMillis = nowMillis + timeout.toMillis();
     isLagging = false;
- isPostponed = false;
+    isPostponed = false;
     return new StreamCommand.Barrier(plan.id().number(), pending.getId(), next, isAttached());
   }
 

@@ -104,10 +104,10 @@ final class StateRewrites {
   }
 
   static boolean isLarge(MetadataSnapshot snapshot, StreamOutput output, long scanBytes) {
- return scanBytes > MAX_CHECKPOINT_SCAN_BYTES || needsLargeRewrite(snapshot, output);
- }
+    return scanBytes > MAX_CHECKPOINT_SCAN_BYTES || needsLargeRewrite(snapshot, output);
+  }
 
- /** Returns those of {@code outputs} that read {@code view}, at any depth. */
+  /** Returns those of {@code outputs} that read {@code view}, at any depth. */
   private static List<StreamOutput> listReaders(StreamOutput view, List<StreamOutput> outputs) {
     List<StreamOutput> found = new ArrayList<>(List.of(view));
     Set<String> foundIds = new HashSet<>();

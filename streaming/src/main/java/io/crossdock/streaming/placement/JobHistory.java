@@ -120,10 +120,10 @@ public final class JobHistory {
   }
 
   public synchronized void detachOutput(String outputId) {
- detachedOutputIds.add(outputId);
- }
+    detachedOutputIds.add(outputId);
+  }
 
- /** Returns true if the job did not wait for the output at its last checkpoint. */
+  /** Returns true if the job did not wait for the output at its last checkpoint. */
   public synchronized boolean isDetached(String outputId) {
     return detachedOutputIds.contains(outputId);
   }

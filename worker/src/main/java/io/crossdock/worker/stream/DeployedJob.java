@@ -65,7 +65,7 @@ final class DeployedJob {
 
   void startDeployments(List<StreamCommand.Deploy> deploys, StateBudget budget) {
     deleteUnreferencedSegments(deploys);
-    
+
     List<Subscription> subscriptions = new ArrayList<>();
     for (StreamCommand.Deploy deploy : deploys) {
       LocalDeployment deployment = new LocalDeployment(this, deploy, budget);

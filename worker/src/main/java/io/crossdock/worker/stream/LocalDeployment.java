@@ -61,8 +61,9 @@ final class LocalDeployment {
   private volatile boolean isAttached;
 
   /** Creates the tasks, without starting them. */
-  LocalDeployment(
-      DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget) { this.job = job; isAttached = deploy.isAttached();
+  LocalDeployment(DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget) {
+    this.job = job;
+    isAttached = deploy.isAttached();
     this.deploy = deploy;
     worker = job.getWorker();
     graph = new JobGraph(deploy);

@@ -49,9 +49,9 @@ final class SourceTask extends StreamTask {
   private static final Duration MAX_BARRIER_DELAY = Duration.ofSeconds(1);
 
   /** A barrier waits this long for attached members to reach the same offsets. */
- private static final Duration MAX_CATCH_UP_WAIT = Duration.ofSeconds(5);
+  private static final Duration MAX_CATCH_UP_WAIT = Duration.ofSeconds(5);
 
- private static final long SPLIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SPLIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SourceTasks tasks;
   private final EndOffsetMonitor monitor;
@@ -77,7 +77,7 @@ final class SourceTask extends StreamTask {
   private long recordMillis = -1;
   private long splitCheckNanos = System.nanoTime();
   private CompletableFuture<Boolean> catchUpTimer = CompletableFuture.completedFuture(true);
- private CompletableFuture<?> splitTimer = CompletableFuture.completedFuture(true);
+  private CompletableFuture<?> splitTimer = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> barrierTimer = CompletableFuture.completedFuture(true);
 
   SourceTask(
@@ -240,10 +240,11 @@ final class SourceTask extends StreamTask {
           CompletableFuture.anyOf(reader.getStartFuture(), startTimer(MAX_LOAD_WAIT.toNanos())));
     }
     if (catchUpTimer.isDone() && !haveEqualPositions()) {
- catchUpTimer = startTimer(MAX_CATCH_UP_WAIT.toNanos());
- delayBarrier(catchUpTimer);
- }
- for (Subscription member : members) { if (!member.hasStartedInterval()) {
+      catchUpTimer = startTimer(MAX_CATCH_UP_WAIT.toNanos());
+      delayBarrier(catchUpTimer);
+    }
+    for (Subscription member : members) {
+      if (!member.hasStartedInterval()) {
         addIntervalStart(member, member.getDeployment().getDeploy().interval());
         busyMembers.add(member);
       }
@@ -251,10 +252,16 @@ final class SourceTask extends StreamTask {
   }
 
   private boolean haveEqualPositions() {
- return members.stream().filter(member -> member.getDeployment().isAttached()).map(SourceTask::getPosition).distinct().limit(2).count() < 2;
- }
+    return members.stream()
+            .filter(member -> member.getDeployment().isAttached())
+            .map(SourceTask::getPosition)
+            .distinct()
+            .limit(2)
+            .count()
+        < 2;
+  }
 
- /** Starts the barriers of the members without steps. */
+  /** Starts the barriers of the members without steps. */
   private void scanMembers(List<CompletableFuture<?>> blockers) {
     needsMemberScan = false;
     for (Subscription member : List.copyOf(members)) {
@@ -305,8 +312,11 @@ final class SourceTask extends StreamTask {
 
   /** Requires that no member has a step. */
   private boolean continueReading(List<CompletableFuture<?>> blockers) {
-    if (!catchUpTimer.isDone() && haveEqualPositions()) { catchUpTimer.complete(true); return true; }
- if (hasPassedBarrier) {
+    if (!catchUpTimer.isDone() && haveEqualPositions()) {
+      catchUpTimer.complete(true);
+      return true;
+    }
+    if (hasPassedBarrier) {
       hasPassedBarrier = false;
       tasks.setMonitoredPartitions(
           this,

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.metastore.stream.Rescale;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -21,6 +20,7 @@ import io.crossdock.metastore.stream.ErasureRequest;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.OutputCounters;
+import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -241,9 +241,12 @@ final class StreamStatements {
     StreamOutput output = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
     OutputSpec spec = output.spec();
     int keyGroupCount = StreamOptions.getKeyGroupCount(changes, spec.plan(), spec.keyGroupCount());
-    boolean isFirstChange = !transaction.listWrittenKeys(StreamCatalog.OUTPUTS).contains(output.getId());
- putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
- if (isFirstChange) { Rescale.recordRescale(transaction, output.getId()); }
+    boolean isFirstChange =
+        !transaction.listWrittenKeys(StreamCatalog.OUTPUTS).contains(output.getId());
+    putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
+    if (isFirstChange) {
+      Rescale.recordRescale(transaction, output.getId());
+    }
   }
 
   private void dropObject(Statement.Drop drop, QualifiedName name) {
@@ -358,7 +361,7 @@ final class StreamStatements {
     }
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     transaction.remove(OutputCounters.KEYSPACE, output.getId());
- Rescale.removeRescale(transaction, output.getId());
+    Rescale.removeRescale(transaction, output.getId());
     StreamJobs.regroupOutputs(transaction);
     if (output.spec().plan().readsOnlyTables()) {
       removeJob(output.getId());
@@ -541,7 +544,7 @@ final class StreamStatements {
     FailedJoins.cancelResume(transaction, output.tableId());
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
     Rescale.removeRescale(transaction, output.getId());
- transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
+    transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
   }
 
   /**
