@@ -4,6 +4,7 @@ import static io.crossdock.connectors.cache.EvictionOrder.NO_RANK;
 import static io.crossdock.connectors.cache.EvictionOrder.RELEASED_RANK;
 import static io.crossdock.connectors.cache.SectionSummary.REUSED_COUNT;
 
+import java.util.concurrent.Semaphore;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.crossdock.plan.scan.ShardSet;
@@ -50,6 +51,7 @@ final class LocalSections {
   /** A larger read would evict its own pages. */
   private static final double MAX_ADMITTED_SHARE = 0.1;
 
+  private static final int WRITES_PER_CORE = 8;
   private static final Duration WRITE_RETRY_DELAY = Duration.ofSeconds(30);
 
   /** After this time without a scan, a section counts as never scanned. */
@@ -75,6 +77,9 @@ final class LocalSections {
   /** The size of the evicted sections whose files still exist. */
   private final AtomicLong evictingBytes = new AtomicLong();
 
+  /** Each write holds a direct buffer, and downloads have no limit on their threads. */
+  private final Semaphore writePermits;
+
   private volatile CacheMembers members;
   private volatile long capacityBytes;
   private volatile long writeRetryNanos = System.nanoTime();
@@ -87,6 +92,7 @@ final class LocalSections {
     this.members = members;
     this.ioScheduler = ioScheduler;
     capacityBytes = config.maxCapacityBytes();
+    writePermits = new Semaphore(WRITES_PER_CORE * config.coreCount());
     files = DirectFiles.probeDirectory(config.directory());
     try (Stream<Path> paths = Files.list(config.directory())) {
       paths.toList().parallelStream().forEach(this::loadSection);
@@ -311,6 +317,7 @@ final class LocalSections {
     if (stored == null) {
       return false;
     }
+    writePermits.acquireUninterruptibly();
     try {
       stored.file.writePages(run, source, strideBytes);
       WRITTEN_BYTES.add((long) run.getPageCount() * Pages.PAGE_BYTES);
@@ -323,6 +330,8 @@ final class LocalSections {
         writeRetryNanos = System.nanoTime() + WRITE_RETRY_DELAY.toNanos();
         recordFailure(failure);
       }
+    } finally {
+      writePermits.release();
     }
     // The section was evicted during the write, which may have created its file again.
     deleteFile(stored.file.path());

@@ -31,6 +31,7 @@ final class PageFetcher {
   private static final int SMALL_FILE_BYTES = 512 << 10;
 
   private static final Counter READ_BYTES = Counter.forName("disk_cache_read_bytes");
+  private static final Counter NON_REPLICA_BYTES = Counter.forName("non_replica_read_bytes");
   private static final Counter FETCHED_BYTES = Counter.forName("disk_cache_fetched_bytes");
 
   /** {@code isForPeer} keeps a request from being forwarded twice. */
@@ -64,6 +65,9 @@ final class PageFetcher {
       IoClass ioClass,
       String jobId) {
     Request request = new Request(section, ioClass, jobId, false);
+    if (disk.getMembers().findRole(section) == CacheMembers.Role.NONE) {
+      NON_REPLICA_BYTES.add(neededBytes);
+    }
     return readLocalPages(request, pages, sink)
         .thenCompose(missingPages -> {
           READ_BYTES.add(Math.max(0, neededBytes - Pages.countBytes(missingPages)));

@@ -33,6 +33,7 @@ record SectionFile(DirectFiles files, Path path, long id) {
   static final int BLOCK_BYTES = DirectFiles.ALIGNMENT_BYTES;
 
   private static final int HEADER_PAGE = -1;
+  private static final int MAX_SUMMARY_BYTES = PAGE_BYTES - Integer.BYTES;
   private static final int BUFFER_PAGE_COUNT = DirectFiles.BUFFER_BYTES / BLOCK_BYTES;
 
   /** A read costs as much CPU time as 400 KB, so it includes gaps up to this share of its bytes. */
@@ -66,18 +67,17 @@ record SectionFile(DirectFiles files, Path path, long id) {
         bytes, Integer.BYTES, ByteBuffer.wrap(bytes).getInt(), SectionSummary.class);
   }
 
-  /** Omits the runs that do not fit in a page, which a later process then fetches again. */
+  /** If it exceeds a page, omits the read pages, and then runs that a later process fetches again. */
   void writeSummary(SectionSummary summary) throws IOException {
     byte[] bytes = RecordCodec.encode(summary);
-    List<Pages.Run> runs = summary.pages();
-    while (bytes.length > PAGE_BYTES - Integer.BYTES) {
-      if (runs.isEmpty()) {
-        throw new IOException("the location of %s is too long".formatted(summary.section()));
-      }
-      runs = runs.subList(0, runs.size() * 3 / 4);
+    for (int count = summary.pages().size(); bytes.length > MAX_SUMMARY_BYTES; count = count / 2) {
       bytes =
           RecordCodec.encode(
-              new SectionSummary(summary.section(), runs, List.of(), summary.useCount()));
+              new SectionSummary(
+                  summary.section(), summary.pages().subList(0, count), List.of(), summary.useCount()));
+      if (count == 0 && bytes.length > MAX_SUMMARY_BYTES) {
+        throw new IOException("the location of %s is too long".formatted(summary.section()));
+      }
     }
     ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES).putInt(bytes.length).put(bytes);
     try (FileChannel channel = files.openChannel(path, StandardOpenOption.WRITE)) {

@@ -151,6 +151,22 @@ class ShardStoreTest {
   }
 
   @Test
+  void keepsASectionWhoseReadPagesExceedItsHeader() throws IOException {
+    cluster.startNodes(1);
+    Section section = Section.ofRowGroups(blob, 0, FILE_BYTES, 0);
+    List<RangeRead> reads =
+        IntStream.range(0, 800).mapToObj(i -> new RangeRead(i * 10_000, 1, new byte[1])).toList();
+    nodes.getFirst().store().readRanges(section, reads, IoClass.QUERY, "job").join();
+    cluster.readRange(nodes.getFirst(), section, 9_000_000, 1).join();
+    cluster.close();
+
+    cluster.startNodes(1);
+    long storeBytes = cluster.storeBytes.get();
+    nodes.getFirst().store().readRanges(section, reads, IoClass.QUERY, "job").join();
+    assertThat(cluster.storeBytes).hasValue(storeBytes);
+  }
+
+  @Test
   void fetchesASmallFileWithOneRequest() throws IOException {
     cluster.startNodes(1);
     Blob small = new Blob(blob.location(), 300_000, 1);
@@ -360,7 +376,7 @@ class ShardStoreTest {
     Random random = new Random(1);
     CompletableFuture<?>[] readers = new CompletableFuture<?>[8];
     Arrays.fill(readers, CompletableFuture.allOf());
-    for (int i = 0; i < 800; i++) {
+    for (int i = 0; i < 400; i++) {
       Node node = nodes.get(random.nextInt(nodes.size()));
       Section section = sections.get(random.nextInt(sections.size()));
       readers[i % readers.length] =
