@@ -13,7 +13,18 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The running fetches of a worker, which concurrent readers of a page share. Thread-safe. */
 final class FetchRegistry {
-  private record Fetch(RoaringBitmap pages, IoClass ioClass, CompletableFuture<Void> completion) {}
+  /** How a fetch depends on the fetches of other workers. */
+  enum Kind {
+    /** For a local reader. It waits for no fetch of a peer. */
+    LOCAL,
+    /** For a local reader. It asks a replica to fetch. */
+    DELEGATED,
+    /** It never shares a delegated fetch, which may be waiting for that peer's own fetch. */
+    FOR_PEER
+  }
+
+  private record Fetch(
+      RoaringBitmap pages, IoClass ioClass, Kind kind, CompletableFuture<Void> completion) {}
 
   private final LocalSections disk;
   private final Map<Blob, List<Fetch>> fetchesByBlob = new HashMap<>();
@@ -31,9 +42,10 @@ final class FetchRegistry {
       Blob blob,
       RoaringBitmap pages,
       IoClass ioClass,
+      Kind kind,
       Function<RoaringBitmap, CompletableFuture<Void>> fetcher) {
     List<CompletableFuture<Void>> completions = new ArrayList<>();
-    Fetch fetch = registerFetch(blob, pages, ioClass, completions);
+    Fetch fetch = registerFetch(blob, pages, ioClass, kind, completions);
     if (fetch != null) {
       CompletableFuture.completedFuture(fetch.pages())
           .thenCompose(fetcher)
@@ -52,10 +64,11 @@ final class FetchRegistry {
 
   /** Adds the fetches to await to {@code completions}, and returns the new one among them. */
   private synchronized @Nullable Fetch registerFetch(
-      Blob blob, RoaringBitmap pages, IoClass ioClass, List<CompletableFuture<Void>> completions) {
+      Blob blob, RoaringBitmap pages, IoClass ioClass, Kind kind, List<CompletableFuture<Void>> completions) {
     RoaringBitmap missingPages = disk.findMissingPages(blob, pages);
     for (Fetch running : fetchesByBlob.getOrDefault(blob, List.of())) {
       if (running.ioClass().compareTo(ioClass) <= 0
+          && (kind != Kind.FOR_PEER || running.kind() != Kind.DELEGATED)
           && RoaringBitmap.intersects(running.pages(), missingPages)) {
         completions.add(running.completion());
         missingPages.andNot(running.pages());
@@ -64,7 +77,7 @@ final class FetchRegistry {
     if (missingPages.isEmpty()) {
       return null;
     }
-    Fetch fetch = new Fetch(missingPages, ioClass, new CompletableFuture<>());
+    Fetch fetch = new Fetch(missingPages, ioClass, kind, new CompletableFuture<>());
     fetchesByBlob.computeIfAbsent(blob, _ -> new ArrayList<>()).add(fetch);
     completions.add(fetch.completion());
     return fetch;

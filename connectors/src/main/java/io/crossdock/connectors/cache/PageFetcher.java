@@ -2,6 +2,7 @@ package io.crossdock.connectors.cache;
 
 import static io.crossdock.connectors.cache.Pages.PAGE_BYTES;
 
+import java.util.List;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.storage.BlobReader;
@@ -115,10 +116,17 @@ final class PageFetcher {
   private CompletableFuture<RoaringBitmap> fetchAndStore(
       Request request, RoaringBitmap pages, PageSink sink) {
     PageSink storingSink = sink.andThen(disk.createWriter(request.section(), 1));
+    CacheMembers members = disk.getMembers();
+    List<String> replicas = members.listLiveReplicas(request.section().placementHash());
+    FetchRegistry.Kind localKind =
+        replicas.isEmpty() || replicas.getFirst().equals(members.localName)
+            ? FetchRegistry.Kind.LOCAL
+            : FetchRegistry.Kind.DELEGATED;
     return registry.fetchOnce(
         request.getBlob(),
         pages,
         request.ioClass(),
+        request.isForPeer() ? FetchRegistry.Kind.FOR_PEER : localKind,
         missingPages -> fetchPages(request, missingPages, storingSink, true));
   }
 

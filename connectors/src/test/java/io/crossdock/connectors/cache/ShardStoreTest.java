@@ -11,6 +11,7 @@ import static io.crossdock.plan.scan.PlacementMap.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.TimeUnit;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.connectors.cache.StoreCluster.Node;
@@ -147,6 +148,19 @@ class ShardStoreTest {
             .isEqualTo(
                 Arrays.copyOfRange(cluster.contents, (int) read.offset(), (int) read.getEnd()));
       }
+    }
+  }
+
+  /** Each is the first replica of one section, and both sections have the page at the boundary. */
+  @Test
+  void replicasThatFetchForEachOtherDoNotWaitForEachOther() throws IOException {
+    cluster.startNodes(2);
+    for (int i = 0; i < 4; i++) {
+      listSections(createBlob("table-" + i)).stream()
+          .limit(6)
+          .map(section -> cluster.scanSection(cluster.listReplicas(section).getLast(), section))
+          .toList()
+          .forEach(scan -> assertThat(scan).succeedsWithin(10, TimeUnit.SECONDS));
     }
   }
 
@@ -376,7 +390,7 @@ class ShardStoreTest {
     Random random = new Random(1);
     CompletableFuture<?>[] readers = new CompletableFuture<?>[8];
     Arrays.fill(readers, CompletableFuture.allOf());
-    for (int i = 0; i < 400; i++) {
+    for (int i = 0; i < 800; i++) {
       Node node = nodes.get(random.nextInt(nodes.size()));
       Section section = sections.get(random.nextInt(sections.size()));
       readers[i % readers.length] =
