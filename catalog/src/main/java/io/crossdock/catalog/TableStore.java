@@ -8,8 +8,10 @@ import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
@@ -433,18 +436,51 @@ public final class TableStore implements ScanPlanner {
 
   @Override
   public List<Split> planSplits(PlanNode.TableScan scan) {
+    return planInput(scan).listSplits();
+  }
+
+  @Override
+  public OptionalLong findRowCount(PlanNode.TableScan scan) {
+    return findMatchingFiles(scan).map(MatchingFiles::countRows).orElse(OptionalLong.empty());
+  }
+
+  @Override
+  public OptionalLong findThreshold(PlanNode.TableScan scan, SortKey key, long rowCount) {
+    return findMatchingFiles(scan)
+        .map(files -> files.findThreshold(key, rowCount))
+        .orElse(OptionalLong.empty());
+  }
+
+  /** Only the metadata of a table's own files is trusted to replace a scan. */
+  private Optional<MatchingFiles> findMatchingFiles(PlanNode.TableScan scan) {
+    return scan.source() instanceof ScanSource.IcebergTable source
+            && planInput(scan) instanceof ScanInput.SharedSplits
+        ? Optional.of(new MatchingFiles(loadTable(source.metadataLocation()), scan))
+        : Optional.empty();
+  }
+
+  @Override
+  public ScanInput planInput(PlanNode.TableScan scan) {
     return switch (scan.source()) {
       case ScanSource.IcebergTable source -> {
         IcebergTable table = loadTable(source.metadataLocation());
         if (scan.filter() != null) {
           adoptedFileVersions.verifyPartitions(table);
         }
-        yield SplitPlanner.sampleSplits(
-            new SplitPlanner(table, scan)
-                .planSplits(files -> adoptedFileVersions.findVersions(table, files)),
-            source.sampleInterval());
+        SplitPlanner planner = new SplitPlanner(table, scan);
+        ScanInput input = planner.selectSharedSplits();
+        if (input == null) {
+          input =
+              ScanInput.ofSplits(
+                  planner.planSplits(files -> adoptedFileVersions.findVersions(table, files)));
+        }
+        yield source.sampleInterval() == 0
+            ? input
+            : ScanInput.ofSplits(
+                SplitPlanner.sampleSplits(input.listSplits(), source.sampleInterval()));
       }
-      case ScanSource.ParquetFiles files -> openParquetFiles(files.pattern()).planSplits(scan);
+      case ScanSource.ParquetFiles files ->
+          ScanInput.ofSplits(openParquetFiles(files.pattern()).planSplits(scan));
       default ->
           throw new IllegalArgumentException(
               "source %s is not stored in files".formatted(scan.source()));

@@ -6,6 +6,7 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.KeyGroupId;
@@ -52,7 +53,7 @@ class SmallOutputsTest {
             snapshotBytes);
     StreamReport.KeyGroupCheckpointed task =
         new StreamReport.KeyGroupCheckpointed(
-            new JobEpoch("job", 1),
+            new DeploymentId(new JobEpoch("job", 1), 0),
             1,
             new KeyGroupId("view", 1, 0),
             changes,
@@ -61,9 +62,11 @@ class SmallOutputsTest {
             0,
             0,
             TaskPhases.NONE);
-    return smallOutputs.recordCheckpoint(
-        MetadataSnapshot.EMPTY.withEntries(StreamCatalog.OUTPUTS, outputs),
-        List.of(smallOutputs.resizeOutput(view)),
-        List.of(task));
+    return smallOutputs
+        .recordCheckpoint(
+            MetadataSnapshot.EMPTY.withEntries(StreamCatalog.OUTPUTS, outputs),
+            List.of(smallOutputs.resizeOutput(view)),
+            List.of(task))
+        .contains("view");
   }
 }
