@@ -64,7 +64,11 @@ final class FetchRegistry {
 
   /** Adds the fetches to await to {@code completions}, and returns the new one among them. */
   private synchronized @Nullable Fetch registerFetch(
-      Blob blob, RoaringBitmap pages, IoClass ioClass, Kind kind, List<CompletableFuture<Void>> completions) {
+      Blob blob,
+      RoaringBitmap pages,
+      IoClass ioClass,
+      Kind kind,
+      List<CompletableFuture<Void>> completions) {
     RoaringBitmap missingPages = disk.findMissingPages(blob, pages);
     for (Fetch running : fetchesByBlob.getOrDefault(blob, List.of())) {
       if (running.ioClass().compareTo(ioClass) <= 0

@@ -4,7 +4,6 @@ import static io.crossdock.connectors.cache.EvictionOrder.NO_RANK;
 import static io.crossdock.connectors.cache.EvictionOrder.RELEASED_RANK;
 import static io.crossdock.connectors.cache.SectionSummary.REUSED_COUNT;
 
-import java.util.concurrent.Semaphore;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.crossdock.plan.scan.ShardSet;
@@ -31,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

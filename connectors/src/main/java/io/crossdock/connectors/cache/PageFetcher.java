@@ -2,7 +2,6 @@ package io.crossdock.connectors.cache;
 
 import static io.crossdock.connectors.cache.Pages.PAGE_BYTES;
 
-import java.util.List;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.storage.BlobReader;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 

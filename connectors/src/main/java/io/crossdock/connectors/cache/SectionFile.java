@@ -67,14 +67,19 @@ record SectionFile(DirectFiles files, Path path, long id) {
         bytes, Integer.BYTES, ByteBuffer.wrap(bytes).getInt(), SectionSummary.class);
   }
 
-  /** If it exceeds a page, omits the read pages, and then runs that a later process fetches again. */
+  /**
+   * If it exceeds a page, omits the read pages, and then runs that a later process fetches again.
+   */
   void writeSummary(SectionSummary summary) throws IOException {
     byte[] bytes = RecordCodec.encode(summary);
     for (int count = summary.pages().size(); bytes.length > MAX_SUMMARY_BYTES; count = count / 2) {
       bytes =
           RecordCodec.encode(
               new SectionSummary(
-                  summary.section(), summary.pages().subList(0, count), List.of(), summary.useCount()));
+                  summary.section(),
+                  summary.pages().subList(0, count),
+                  List.of(),
+                  summary.useCount()));
       if (count == 0 && bytes.length > MAX_SUMMARY_BYTES) {
         throw new IOException("the location of %s is too long".formatted(summary.section()));
       }
