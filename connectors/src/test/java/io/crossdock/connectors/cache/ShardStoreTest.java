@@ -169,7 +169,7 @@ class ShardStoreTest {
     cluster.startNodes(1);
     Section section = Section.ofRowGroups(blob, 0, FILE_BYTES, 0);
     List<RangeRead> reads =
-        IntStream.range(0, 800).mapToObj(i -> new RangeRead(i * 10_000, 1, new byte[1])).toList();
+        IntStream.range(0, 800).mapToObj(i -> new RangeRead(i * 10_000L, 1, new byte[1])).toList();
     nodes.getFirst().store().readRanges(section, reads, IoClass.QUERY, "job").join();
     cluster.readRange(nodes.getFirst(), section, 9_000_000, 1).join();
     cluster.close();
