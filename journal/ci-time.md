@@ -7,6 +7,7 @@
 | Cause | Measurement | Change |
 | --- | --- | --- |
 | `master` had 3 JVMs for 1,164 s of classes, most of which wait for checkpoints and timeouts | 403 s, the longest module | 6 JVMs on 28 cores |
+| Error Prone analysed every module after a change of an early one, mostly on one thread | 550 CPU seconds; 1,038 s at a load of 100 | `--fast` analyses only the changed files. The full run analyses all, because NullAway can reject an unchanged caller |
 | Only 5 modules ran at a time, and `metadata` started late | | A third of the core count, ordered by their number of JVMs |
 | `RaftMetadataLogTest` waits for elections, in 26 tests with their own clusters | 206 s | 4 tests at a time in one JVM: 64 s |
 | Every in-process master repeated the planner's warm-up | 18% of the Java samples of `master`'s tests | Once per JVM |

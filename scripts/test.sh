@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the format check, static analysis and tests, then lists the skipped tests.
 #   scripts/test.sh            All tests.
-#   scripts/test.sh --fast     The unit tests, and the SQL tests on clusters inside the test JVMs.
+#   scripts/test.sh --fast     The unit tests, the SQL tests on clusters inside the test JVMs, and the analysis of changed files.
 #   scripts/test.sh ARGUMENTS  One Maven build with these arguments, such as: -pl sql-tests -am -Dtest=SqlFileTest
 # With CI=true, a skipped test fails the run.
 set -euo pipefail
@@ -107,9 +107,10 @@ run_unit_and_sql_tests() {
   wait
 }
 
+# The arguments are Maven options for the static analysis.
 check_sources() {
   run_step format --threads 0.25C spotless:check &
-  run_step static-analysis --threads 0.25C -Dcrossdock.buildDirectory=target/analysis test-compile
+  run_step static-analysis --threads 0.25C -Dcrossdock.buildDirectory=target/analysis test-compile "$@"
   wait
 }
 
@@ -134,6 +135,7 @@ run_fault_and_compatibility_tests() {
 # FaultScenarioTest starts one cluster per five cores and has latency limits, so it shares no core with another phase.
 # The other fault tests mostly wait. The CPU-bound unit and SQL tests run beside them, on only half of the cores.
 run_all_phases() {
+  rm -rf ./*/target/analysis
   local checks=(run_phase checks check_sources)
   # On processes, the SQL tests also check that each worker stays within its heap.
   local unit_tests=(run_phase unit-and-sql run_unit_and_sql_tests -Dcrossdock.clusterOptions=--worker-memory=768MB)
@@ -170,7 +172,8 @@ if [[ $# -gt 0 && $* != --fast ]]; then
   ./mvnw --batch-mode --no-transfer-progress --threads 0.25C spotless:check verify "$@" || exit_code=$?
 else
   if [[ $* == --fast ]]; then
-    run_phase checks check_sources &
+    # Despite its name, this option compiles only the files that have changed since their last analysis.
+    run_phase checks check_sources -Dmaven.compiler.useIncrementalCompilation=false &
   fi
   run_phase compile compile_sources
   if [[ -e $log_directory/failures ]]; then
