@@ -134,8 +134,9 @@ final class ParquetFileFinder {
     List<String> hiddenPrefixes =
         HIDDEN_PREFIX.matcher(glob).results().map(prefix -> prefix.group(1)).toList();
     Function<BlobInfo, String> getName = file -> file.location().substring(directory.length());
+    String literalPrefix = glob.split("[*?\\[{\\\\]", 2)[0];
     List<BlobInfo> visibleFiles =
-        removeDirectoryMarkers(blobStore.list(directory)).stream()
+        removeDirectoryMarkers(blobStore.listByPrefix(directory, literalPrefix)).stream()
             .filter(file -> !isHidden(getName.apply(file), hiddenPrefixes))
             .toList();
     if (glob.isEmpty()) {

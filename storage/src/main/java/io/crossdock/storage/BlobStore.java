@@ -47,6 +47,14 @@ public interface BlobStore extends AutoCloseable {
     return list(directory);
   }
 
+  /**
+   * Like {@link #list}, but may omit the objects whose path within {@code directory} does not start
+   * with {@code namePrefix}.
+   */
+  default List<BlobInfo> listByPrefix(String directory, String namePrefix) throws IOException {
+    return list(directory);
+  }
+
   Optional<BlobInfo> findInfo(String location) throws IOException;
 
   /** Deletes an object. A missing object is not an error. */

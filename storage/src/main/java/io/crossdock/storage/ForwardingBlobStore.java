@@ -34,6 +34,11 @@ abstract class ForwardingBlobStore implements BlobStore {
   }
 
   @Override
+  public List<BlobInfo> listByPrefix(String directory, String namePrefix) throws IOException {
+    return selectStore(directory).listByPrefix(directory, namePrefix);
+  }
+
+  @Override
   public Optional<BlobInfo> findInfo(String location) throws IOException {
     return selectStore(location).findInfo(location);
   }

@@ -38,24 +38,16 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3BlobStore implements BlobStore {
   static final String SCHEME = "s3://";
 
-  /**
-   * Garage deletes a request's keys one after another, so 1,000 would exceed the socket timeout.
-   */
-  private static final int MAX_KEYS_PER_DELETION = 10;
-
-  /** Of the whole process, because a burst of deletions delays the writes of checkpoints. */
-  private static final int MAX_CONCURRENT_DELETIONS = 16;
-
   private static final Counter READ_BYTES = Counter.forName("store_read_bytes");
 
   private final S3Requests requests;
   private final S3Versions versions;
-  private final Set<String> versionedBuckets = ConcurrentHashMap.newKeySet();
-  private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETIONS, true);
+  private final S3Deletions deletions;
 
   S3BlobStore(S3Config config) {
     requests = new S3Requests(config, S3Requests.THROTTLING_TIMEOUT);
     versions = new S3Versions(requests);
+    deletions = new S3Deletions(requests, versions, config.isAmazon());
   }
 
   @Override
@@ -130,7 +122,15 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public List<BlobInfo> listFirstObjects(String directory, int minCount) throws IOException {
-    String prefix = toPrefix(directory);
+    return listObjects(toPrefix(directory), minCount);
+  }
+
+  @Override
+  public List<BlobInfo> listByPrefix(String directory, String namePrefix) throws IOException {
+    return listObjects(toPrefix(directory) + namePrefix, Integer.MAX_VALUE);
+  }
+
+  private List<BlobInfo> listObjects(String prefix, int minCount) throws IOException {
     S3ObjectName name = S3ObjectName.parse(prefix);
     List<BlobInfo> blobs = new ArrayList<>();
     String nextToken = null;
@@ -138,7 +138,7 @@ final class S3BlobStore implements BlobStore {
       String token = nextToken;
       ListObjectsV2Response page =
           requests.sendListing(
-              directory,
+              prefix,
               client -> {
                 ListObjectsV2Response reply =
                     client.listObjectsV2(request ->
@@ -191,30 +191,12 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public void delete(String location) throws IOException {
-    S3ObjectName name = S3ObjectName.parse(location);
-    deleteCurrentVersion(name);
-    deleteHiddenVersions(List.of(name));
+    deletions.deleteObject(S3ObjectName.parse(location));
   }
 
   @Override
   public void deletePermanently(String location) throws IOException {
-    S3ObjectName name = S3ObjectName.parse(location);
-    deleteCurrentVersion(name);
-    if (versionedBuckets.contains(name.bucket())) {
-      versions.deleteOldVersions(name);
-    }
-  }
-
-  private void deleteCurrentVersion(S3ObjectName name) throws IOException {
-    DeleteObjectResponse reply =
-        requests.sendWrite(
-            name.toString(),
-            0,
-            client ->
-                client.deleteObject(request -> request.bucket(name.bucket()).key(name.key())));
-    if (Boolean.TRUE.equals(reply.deleteMarker())) {
-      versionedBuckets.add(name.bucket());
-    }
+    deletions.deletePermanently(S3ObjectName.parse(location));
   }
 
   @Override
@@ -236,76 +218,15 @@ final class S3BlobStore implements BlobStore {
     versions.setRefusalListener(listener);
   }
 
-  private void deleteHiddenVersions(List<S3ObjectName> deletedNames) throws IOException {
-    for (S3ObjectName name : deletedNames) {
-      if (versionedBuckets.contains(name.bucket())) {
-        versions.cleanUpDeletion(name);
-      }
-    }
-  }
-
   @Override
   public void deleteAll(List<String> locations) throws IOException {
-    Map<String, List<S3ObjectName>> namesByBucket =
+    for (List<S3ObjectName> names :
         locations.stream()
             .map(S3ObjectName::parse)
-            .collect(Collectors.groupingBy(S3ObjectName::bucket));
-    try {
-      var _ =
-          namesByBucket.values().stream()
-              .flatMap(names -> names.stream().gather(Gatherers.windowFixed(MAX_KEYS_PER_DELETION)))
-              .gather(
-                  Gatherers.mapConcurrent(
-                      MAX_CONCURRENT_DELETIONS,
-                      names -> {
-                        deletionPermits.acquireUninterruptibly();
-                        try {
-                          deleteBatch(names);
-                          return names.size();
-                        } catch (IOException failure) {
-                          throw new UncheckedIOException(failure);
-                        } finally {
-                          deletionPermits.release();
-                        }
-                      }))
-              .toList();
-    } catch (UncheckedIOException failure) {
-      throw failure.getCause();
+            .collect(Collectors.groupingBy(S3ObjectName::bucket))
+            .values()) {
+      deletions.deleteObjects(names);
     }
-  }
-
-  private void deleteBatch(List<S3ObjectName> names) throws IOException {
-    List<ObjectIdentifier> keys =
-        names.stream().map(name -> ObjectIdentifier.builder().key(name.key()).build()).toList();
-    DeleteObjectsRequest request =
-        DeleteObjectsRequest.builder()
-            .bucket(names.getFirst().bucket())
-            .delete(deletion -> deletion.objects(keys))
-            // The API requires Content-MD5, which the SDK no longer sends by default.
-            .overrideConfiguration(override -> override.addPlugin(LegacyMd5Plugin.create()))
-            .build();
-    DeleteObjectsResponse results =
-        requests.sendWrite(
-            names.getFirst().toString(),
-            0,
-            client -> {
-              DeleteObjectsResponse reply = client.deleteObjects(request);
-              return requireInReply(
-                  reply.deleted().isEmpty() && reply.errors().isEmpty() ? null : reply,
-                  "result for any key");
-            });
-    // A reply with status 200 lists the keys that were not deleted.
-    for (S3Error error : results.errors()) {
-      if (!"NoSuchKey".equals(error.code())) {
-        throw new IOException(
-            "could not delete key %s of bucket %s: %s"
-                .formatted(error.key(), request.bucket(), error.code()));
-      }
-    }
-    if (results.deleted().stream().anyMatch(key -> Boolean.TRUE.equals(key.deleteMarker()))) {
-      versionedBuckets.add(request.bucket());
-    }
-    deleteHiddenVersions(names);
   }
 
   @Override
@@ -324,7 +245,7 @@ final class S3BlobStore implements BlobStore {
     ListMultipartUploadsResponse page;
     do {
       page =
-          requests.sendRead(
+          requests.sendListing(
               name.toString(), client -> client.listMultipartUploads(request.build()));
       for (MultipartUpload upload : page.uploads()) {
         if (upload.key().startsWith(name.key())) {

@@ -1,5 +1,6 @@
 package io.crossdock.storage;
 
+import java.net.URI;
 import java.util.List;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -23,6 +24,13 @@ public record S3Config(List<String> endpoints, String region, AwsCredentialsProv
   /** Uses the AWS SDK's provider chain, which can query the machine's metadata service. */
   public static S3Config withDefaultCredentials(List<String> endpoints, String region) {
     return new S3Config(endpoints, region, DefaultCredentialsProvider.builder().build());
+  }
+
+  /** Returns true if every endpoint is Amazon's, whose throughput grows with the connections. */
+  boolean isAmazon() {
+    return endpoints.stream()
+        .map(url -> String.valueOf(URI.create(url).getHost()))
+        .allMatch(host -> host.matches("(?i).*\\.amazonaws\\.com(\\.cn)?"));
   }
 
   @Override

@@ -21,6 +21,9 @@ final class S3HttpClient implements SdkHttpClient {
   /** While it is true, requests have {@link #SLOW_REPLY_TIMEOUT}. */
   static final ScopedValue<Boolean> EXPECTS_SLOW_REPLY = ScopedValue.newInstance();
 
+  /** Aborts the requests of the current attempt of a read. */
+  static final ScopedValue<ReadDeadlines.Deadline> DEADLINE = ScopedValue.newInstance();
+
   private final SdkHttpClient pooledClient = createPooledClient(SOCKET_TIMEOUT);
   private final SdkHttpClient slowReplyClient = createPooledClient(SLOW_REPLY_TIMEOUT);
 
@@ -42,11 +45,12 @@ final class S3HttpClient implements SdkHttpClient {
 
   @Override
   public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
-    if (request.httpRequest().encodedPath().contains("//")) {
-      return verbatimPathClient.prepareRequest(request);
-    }
-    return (EXPECTS_SLOW_REPLY.orElse(false) ? slowReplyClient : pooledClient)
-        .prepareRequest(request);
+    SdkHttpClient client =
+        request.httpRequest().encodedPath().contains("//")
+            ? verbatimPathClient
+            : EXPECTS_SLOW_REPLY.orElse(false) ? slowReplyClient : pooledClient;
+    ExecutableHttpRequest prepared = client.prepareRequest(request);
+    return DEADLINE.isBound() ? DEADLINE.get().applyTo(prepared) : prepared;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.crossdock.storage;
 
+import com.google.common.annotations.VisibleForTesting;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.crossdock.storage.BlobReader.StreamConsumer;
 import io.crossdock.storage.RequestQueue.Permit;
 import io.crossdock.storage.S3Endpoints.Endpoint;
@@ -57,19 +59,28 @@ final class S3Requests implements AutoCloseable {
   private final RequestAdmission reads = new RequestAdmission("read", Duration.ofMillis(100));
   private final RequestAdmission writes = new RequestAdmission("write", Duration.ofMillis(400));
   private final S3Endpoints endpoints;
-  private final int serverCount;
+  private final long uploadCapacityBytes;
+  private final ReadDeadlines readDeadlines = new ReadDeadlines();
   private final Duration throttlingTimeout;
   private volatile long lastReplyNanos = System.nanoTime();
 
   S3Requests(S3Config config, Duration throttlingTimeout) {
     this.throttlingTimeout = throttlingTimeout;
     endpoints = new S3Endpoints(config);
-    serverCount = Math.max(MIN_SERVER_COUNT, config.endpoints().size());
+    uploadCapacityBytes =
+        config.isAmazon()
+            ? Long.MAX_VALUE
+            : Math.max(MIN_SERVER_COUNT, config.endpoints().size()) * UPLOAD_BYTES_PER_SERVER;
   }
 
   /** See {@link BlobStore#setWorkerCount}. */
   void setWorkerCount(int workerCount) {
-    writes.setExpectedBatchShare(serverCount * UPLOAD_BYTES_PER_SERVER / workerCount);
+    writes.setExpectedBatchShare(computeUploadShare(workerCount));
+  }
+
+  @VisibleForTesting
+  long computeUploadShare(int workerCount) {
+    return uploadCapacityBytes / workerCount;
   }
 
   /** Passes a range to {@code consumer}, or returns false if the object ends within it. */
@@ -79,7 +90,8 @@ final class S3Requests implements AutoCloseable {
     return sendWithRetries(
         name.toString(),
         reads.acquirePermit(length),
-        endpoint -> endpoint.reader.readRange(name, contentVersion, position, length, consumer));
+        addDeadlines(
+            endpoint -> endpoint.reader.readRange(name, contentVersion, position, length, consumer)));
   }
 
   /**
@@ -96,17 +108,29 @@ final class S3Requests implements AutoCloseable {
 
   /** Sends a request whose reply is small, or of an unknown size. */
   <T> T sendRead(String location, Request<T> request) throws IOException {
-    return send(location, reads.acquirePermit(0), request);
+    return sendWithRetries(
+        location, reads.acquirePermit(0), addDeadlines(endpoint -> request.send(endpoint.client)));
+  }
+
+  private <T> Attempt<T> addDeadlines(Attempt<T> request) {
+    AtomicInteger attemptCount = new AtomicInteger();
+    return endpoint -> {
+      try (ReadDeadlines.Deadline deadline =
+          readDeadlines.createDeadline(attemptCount.getAndIncrement())) {
+        return ScopedValue.where(S3HttpClient.DEADLINE, deadline).call(() -> request.send(endpoint));
+      }
+    };
   }
 
   /**
-   * Like {@link #sendRead}. A listing that has failed twice gets a longer timeout while the store
+   * Like {@link #sendRead}, without {@link ReadDeadlines}. A listing that has failed twice gets a longer timeout while the store
    * answers other requests. A longer first one would delay the change from a silent server.
    */
   <T> T sendListing(String location, Request<T> request) throws IOException {
     List<Long> attemptStartNanos = new ArrayList<>();
-    return sendRead(
+    return send(
         location,
+        reads.acquirePermit(0),
         client -> {
           boolean isSlow =
               attemptStartNanos.size() >= 2 && lastReplyNanos - attemptStartNanos.getLast() > 0;
@@ -187,6 +211,11 @@ final class S3Requests implements AutoCloseable {
     long nowNanos = System.nanoTime();
     return Math.min(nowNanos - startNanos, nowNanos - lastReplyNanos) > OUTAGE_TIMEOUT.toNanos()
         || nowNanos - startNanos > FAILURE_TIMEOUT.toNanos();
+  }
+
+  /** Returns true if a request that has failed with {@code reply} is repeated. */
+  static boolean isRetryable(S3Exception reply) {
+    return isThrottling(reply) || isTransient(reply);
   }
 
   private static boolean isThrottling(Exception failure) {

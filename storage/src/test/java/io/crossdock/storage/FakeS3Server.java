@@ -1,5 +1,7 @@
 package io.crossdock.storage;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayOutputStream;
@@ -74,17 +76,40 @@ final class FakeS3Server implements AutoCloseable {
   volatile boolean deniesVersionDeletion;
   volatile boolean isMinio;
 
+  /** The next deletion of such a key fails with the given code, in a reply with status 200. */
+  final Map<String, String> deletionErrors = new ConcurrentHashMap<>();
+
+  /** So many reads receive no reply, or one byte of their body every 500 ms. */
+  final AtomicInteger silentReadCount = new AtomicInteger();
+
+  final AtomicInteger slowReadCount = new AtomicInteger();
+
   final AtomicInteger batchDeletionCount = new AtomicInteger();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
   FakeS3Server() throws IOException {
-    server.createContext(PATH_PREFIX, this::handleRequest);
+    server.createContext(PATH_PREFIX, this::stallOrHandle);
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
   }
 
   String getEndpoint() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private void stallOrHandle(HttpExchange exchange) throws IOException {
+    if (slowReadCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+      exchange.getResponseHeaders().set("ETag", "1");
+      exchange.sendResponseHeaders(206, 1000);
+      for (int i = 0; i < 1000; i++) {
+        exchange.getResponseBody().write(0);
+        exchange.getResponseBody().flush();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+      }
+    } else if (silentReadCount.getAndUpdate(count -> Math.max(0, count - 1)) == 0) {
+      handleRequest(exchange);
+    }
   }
 
   private synchronized void handleRequest(HttpExchange exchange) throws IOException {
@@ -253,19 +278,19 @@ final class FakeS3Server implements AutoCloseable {
     if (oldVersions != null) {
       keys.forEach(key -> oldVersions.addAll(List.of(key + " data", key + " marker")));
     }
-    keys.stream().filter(key -> !key.equals("protected")).forEach(objects::remove);
-    String errors =
-        keys.contains("protected")
-            ? "<Error><Key>protected</Key><Code>AccessDenied</Code></Error>"
-            : "";
-    String deletions =
-        keys.stream()
-            .filter(key -> !key.equals("protected"))
-            .map(key ->
-                "<Deleted><Key>%s</Key><DeleteMarker>%b</DeleteMarker></Deleted>"
-                    .formatted(key, oldVersions != null))
-            .collect(Collectors.joining());
-    sendXml(exchange, 200, "<DeleteResult>" + deletions + errors + "</DeleteResult>");
+    StringBuilder results = new StringBuilder();
+    for (String key : keys) {
+      String code = key.equals("protected") ? "AccessDenied" : deletionErrors.remove(key);
+      if (code == null) {
+        objects.remove(key);
+        results.append(
+            "<Deleted><Key>%s</Key><DeleteMarker>%b</DeleteMarker></Deleted>"
+                .formatted(key, oldVersions != null));
+      } else {
+        results.append("<Error><Key>%s</Key><Code>%s</Code></Error>".formatted(key, code));
+      }
+    }
+    sendXml(exchange, 200, "<DeleteResult>" + results + "</DeleteResult>");
   }
 
   private void continueUpload(

@@ -1,5 +1,6 @@
 package io.crossdock.storage;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -220,11 +221,11 @@ class S3BlobStoreTest {
   }
 
   @Test
-  void deletesTenObjectsPerRequest() throws IOException {
+  void deletesMoreThanTenObjectsPerRequestFromAFastStore() throws IOException {
     IntStream.range(0, 2001).forEach(index -> server.objects.put("key-" + index, new byte[1]));
     store.deleteAll(server.objects.keySet().stream().map(key -> "s3://bucket/" + key).toList());
     assertThat(server.objects).isEmpty();
-    assertThat(server.batchDeletionCount).hasValue(201);
+    assertThat(server.batchDeletionCount).hasValueLessThan(100);
   }
 
   @Test
@@ -428,5 +429,76 @@ class S3BlobStoreTest {
     String location = "s3://bucket/" + key;
     return scheduler.runForLocation(
         location, IoClass.BATCH, key, () -> store.writeAll(location, new byte[byteCount]));
+  }
+
+  @Test
+  void repeatsTheKeysWhoseDeletionFailsTransiently() throws IOException {
+    List.of("a", "b", "c").forEach(key -> server.objects.put(key, new byte[1]));
+    server.deletionErrors.putAll(Map.of("a", "InternalError", "c", "SlowDown"));
+    store.deleteAll(List.of("s3://bucket/a", "s3://bucket/b", "s3://bucket/c"));
+    assertThat(server.objects).isEmpty();
+    assertThat(server.batchDeletionCount).hasValue(2);
+  }
+
+  @Test
+  void deletionSizeFollowsTheLatencyExceptOnAmazon() {
+    S3Deletions.BatchLimit limit = new S3Deletions.BatchLimit(false);
+    assertThat(limit.getKeyCount()).isEqualTo(10);
+    limit.recordRequest(10, Duration.ofMillis(50));
+    limit.recordRequest(1, Duration.ofMillis(50));
+    assertThat(limit.getKeyCount()).isEqualTo(200);
+    limit.recordRequest(200, Duration.ofMillis(100));
+    assertThat(limit.getKeyCount()).isEqualTo(1000);
+    limit.recordRequest(1000, Duration.ofSeconds(10));
+    assertThat(limit.getKeyCount()).isEqualTo(100);
+
+    S3Deletions.BatchLimit amazonLimit = new S3Deletions.BatchLimit(true);
+    amazonLimit.recordRequest(1000, Duration.ofSeconds(3));
+    assertThat(amazonLimit.getKeyCount()).isEqualTo(1000);
+  }
+
+  /** The slow reply would take 500 s, and never reaches the socket's timeout. */
+  @Test
+  @Timeout(120)
+  void repeatsASmallReadWhoseReplyIsSlowOrAbsent() throws IOException {
+    byte[] bytes = new byte[1000];
+    new Random(1).nextBytes(bytes);
+    server.objects.put("a", bytes);
+    try (BlobStore direct =
+            BlobStores.create(new S3Config(List.of(server.getEndpoint()), "us-east-1", "key", "secret"));
+        BlobReader reader = direct.openReader("s3://bucket/a")) {
+      server.slowReadCount.set(1);
+      byte[] range = new byte[bytes.length];
+      reader.readFully(0, range, 0, range.length);
+      assertThat(range).isEqualTo(bytes);
+      server.slowReadCount.set(1);
+      assertThat(direct.readAll("s3://bucket/a")).isEqualTo(bytes);
+      server.silentReadCount.set(1);
+      assertThat(direct.findInfo("s3://bucket/a")).isPresent();
+    }
+  }
+
+  @Test
+  void onlyAnotherStoreThanAmazonHasAFixedUploadCapacity() {
+    assertThat(computeUploadShare(List.of(server.getEndpoint()))).isLessThan(1 << 20);
+    assertThat(computeUploadShare(List.of())).isGreaterThan(1 << 30);
+    assertThat(computeUploadShare(List.of("https://s3.eu-west-1.amazonaws.com")))
+        .isGreaterThan(1 << 30);
+  }
+
+  /** Sends no request. */
+  private static long computeUploadShare(List<String> endpoints) {
+    S3Config config = new S3Config(endpoints, "eu-west-1", "key", "secret");
+    try (S3Requests requests = new S3Requests(config, S3Requests.THROTTLING_TIMEOUT)) {
+      return requests.computeUploadShare(200);
+    }
+  }
+
+  @Test
+  void listsOnlyTheKeysWithAPrefix() throws IOException {
+    List.of("d/a1/x", "d/a2", "d/b").forEach(key -> server.objects.put(key, new byte[1]));
+    assertThat(store.listByPrefix("s3://bucket/d/", "a"))
+        .extracting(BlobInfo::location)
+        .containsExactly("s3://bucket/d/a1/x", "s3://bucket/d/a2");
   }
 }
