@@ -485,20 +485,18 @@ public final class JobRegistry {
 
   /** Returns the recently finished jobs, oldest first, and then the active ones. */
   public List<JobSummary> listJobs() {
+    List<JobSummary> summaries;
+    List<TrackedJob> jobs;
     synchronized (history) {
-      List<JobSummary> summaries = new ArrayList<>(history.listRows());
-      activeJobs.values().stream()
-          .filter(job -> job.isListed)
-          .forEach(job ->
-              summaries.add(
-                  history.addEarlierSteps(
-                      job.cancellation,
-                      job.buildSummary(
-                          job.startedAt == null || job.getQueueReason() != null
-                              ? JobState.QUEUED
-                              : JobState.RUNNING,
-                          null))));
-      return summaries;
+      summaries = new ArrayList<>(history.listRows());
+      jobs = activeJobs.values().stream().filter(job -> job.isListed).toList();
     }
+    // A summary waits for its job's lock, and every new statement for that of the history.
+    for (TrackedJob job : jobs) {
+      boolean isQueued = job.startedAt == null || job.getQueueReason() != null;
+      JobSummary summary = job.buildSummary(isQueued ? JobState.QUEUED : JobState.RUNNING, null);
+      summaries.add(history.addEarlierSteps(job.cancellation, summary));
+    }
+    return summaries;
   }
 }

@@ -38,7 +38,9 @@ final class JobMailbox implements RunningJob {
   private final BiConsumer<JobMailbox, JobCoordinator> endListener;
   private final Queue<Consumer<JobCoordinator>> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
-  private final ReentrantLock lock = new ReentrantLock();
+
+  /** Fair, so that a cancellation or a summary waits for one update and not for an empty queue. */
+  private final ReentrantLock lock = new ReentrantLock(true);
 
   JobMailbox(
       JobSpec spec,
@@ -109,6 +111,7 @@ final class JobMailbox implements RunningJob {
   }
 
   private void applyEvents() {
+    int precedingCount = events.size();
     while (!events.isEmpty() && !job.isEnded()) {
       job.getStatistics().recordElapsedTime(System.nanoTime());
       try {
@@ -122,6 +125,11 @@ final class JobMailbox implements RunningJob {
       }
       if (job.isEnded()) {
         endListener.accept(this, job);
+      }
+      precedingCount -= MAX_EVENTS_PER_UPDATE;
+      if (precedingCount <= 0 && !events.isEmpty() && !job.isEnded() && lock.hasQueuedThreads()) {
+        scheduleEvents();
+        return;
       }
     }
     if (job.isEnded()) {

@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.vector.WorkloadClass;
@@ -32,6 +34,10 @@ final class TaskDispatcher {
   private final ResultDelivery result;
   private final Map<WorkerSlots, List<TaskAssignment>> unsentTasks = new LinkedHashMap<>();
   private List<StageRun> readyStages = List.of();
+
+  /** During a dispatch, the stages whose drivers can take the slots of another stage. */
+  private final Set<StageRun> competingStages = new HashSet<>();
+
   private int driverLimit = NO_DRIVER_LIMIT;
   private boolean needsDispatch;
   private boolean hasDeferredReruns;
@@ -88,8 +94,10 @@ final class TaskDispatcher {
     List<StageRun> ready = stages.stream().filter(StageRun::hasRunnableTasks).toList();
     // Under a limit, the end of a task on one worker lets a task start on any other.
     boolean triesAllWorkers =
-        needsDispatch || driverLimit != NO_DRIVER_LIMIT || !readyStages.containsAll(ready);
+        needsDispatch || driverLimit != NO_DRIVER_LIMIT || !Set.copyOf(readyStages).containsAll(ready);
     readyStages = ready;
+    competingStages.clear();
+    stages.stream().filter(stage -> stage.countDrivers() > 0).forEach(this::addIfCompeting);
     needsDispatch = false;
     List<WorkerSlots> freedWorkers = workers.takeFreedWorkers();
     spreadTasks(ready, triesAllWorkers ? workers.getLiveWorkers() : freedWorkers);
@@ -152,6 +160,7 @@ final class TaskDispatcher {
               ? pollTask(stage, worker, preferredOnly)
               : null;
       if (task != null) {
+        addIfCompeting(stage);
         int driverCount =
             Math.clamp(
                 countAllowedDrivers(),
@@ -165,19 +174,27 @@ final class TaskDispatcher {
     return false;
   }
 
+  private void addIfCompeting(StageRun stage) {
+    if (job.workloadClass() == WorkloadClass.BATCH || stage.hasCompleteInputs()) {
+      competingStages.add(stage);
+    }
+  }
+
   private boolean hasFreeSlot(StageRun stage, WorkerSlots worker) {
     // A query's consumer is deployed beside its producers. A batch job's takes only idle slots,
     // because it would hold its memory for long.
     boolean isEarly = !stage.hasCompleteInputs();
-    int driverCount = 0;
-    for (StageRun other : stages) {
-      boolean competes =
-          isEarly
-              ? other == stage || job.workloadClass() == WorkloadClass.BATCH
-              : other.hasCompleteInputs();
-      driverCount += competes ? other.countDriversOn(worker) : 0;
+    int freeCount = worker.getWorker().coreCount();
+    if (isEarly && job.workloadClass() != WorkloadClass.BATCH) {
+      return stage.countDriversOn(worker) < freeCount;
     }
-    return driverCount < worker.getWorker().coreCount();
+    for (StageRun other : competingStages) {
+      freeCount -= isEarly || other.hasCompleteInputs() ? other.countDriversOn(worker) : 0;
+      if (freeCount <= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private @Nullable Task pollTask(StageRun stage, WorkerSlots worker, boolean preferredOnly) {
@@ -218,7 +235,7 @@ final class TaskDispatcher {
   }
 
   private int countActiveDrivers() {
-    return stages.stream()
+    return competingStages.stream()
         .filter(StageRun::hasCompleteInputs)
         .mapToInt(StageRun::countDrivers)
         .sum();
