@@ -1,5 +1,7 @@
 package io.crossdock.sqltests;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -22,11 +24,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Runs the .slt files on a cluster, and checks that PostgreSQL gives the results that they expect.
  */
 class SqlFileTest {
-  private static final Path DIRECTORY = Path.of("src/test/slt");
+  /** The property selects other files, for example one that is being written. */
+  private static final Path DIRECTORY = Path.of(System.getProperty("crossdock.sltDirectory", "src/test/slt"));
 
   /** The files with SQL that PostgreSQL lacks. */
   private static final List<String> EXTENSION_FILE_NAMES =
-      List.of("extensions.slt", "join_key_ranges.slt");
+      List.of("extended_joins.slt", "extensions.slt", "join_key_ranges.slt");
 
   @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
 
@@ -216,5 +219,21 @@ class SqlFileTest {
       }
     }
     return failures;
+  }
+
+  @Test
+  void computesAChainOfWithQueriesOnce() throws SQLException {
+    String steps =
+        IntStream.rangeClosed(1, 10)
+            .mapToObj(i ->
+                ", s%d AS (SELECT n FROM s%d WHERE n < (SELECT max(n) FROM s%<d))".formatted(i, i - 1))
+            .collect(Collectors.joining());
+    String query = "WITH s0 AS (SELECT generate_series(1, 11) AS n)" + steps + " TABLE s10";
+    try (Connection connection = CLUSTER.openConnection()) {
+      assertThat(Outcome.executeSql(connection, "EXPLAIN " + query).getLines(false))
+          .filteredOn(line -> line.startsWith("Stage"))
+          .hasSizeBetween(1, 50);
+      assertThat(Outcome.executeSql(connection, query).getLines(false)).containsExactly("1");
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.text;
 
+import io.crossdock.vector.LongVector;
 import io.crossdock.execution.operator.FilterProjectOperator;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -61,6 +62,10 @@ public final class TextScanOperator implements SourceOperator {
   private @Nullable TextInput input;
   private @Nullable BatchReader reader;
   private Map<String, ScalarValue> partitionValues = Map.of();
+  private ScalarValue filePath = ScalarValue.ofNull();
+
+  /** A record has at least one byte, so the positions of a part stay below the next part's offset. */
+  private long nextPosition;
 
   public TextScanOperator(
       PlanNode.TableScan scan,
@@ -150,16 +155,32 @@ public final class TextScanOperator implements SourceOperator {
       vectors.add(
           columnIndexes.get(i) >= 0
               ? batch.getColumn(columnIndexes.get(i))
-              : ConstantVector.of(
-                  column.type(),
-                  partitionValues.getOrDefault(column.name(), ScalarValue.ofNull()),
-                  batch.rowCount()));
+              : createDerivedColumn(column, batch.rowCount()));
     }
+    nextPosition += batch.rowCount();
     return new RowBatch(vectors, batch.rowCount());
+  }
+
+  private ColumnVector createDerivedColumn(TableColumn column, int rowCount) {
+    if (column.equals(TableColumn.ROW_POSITION)) {
+      LongVector positions = new LongVector(column.type());
+      for (int row = 0; row < rowCount; row++) {
+        positions.appendLong(nextPosition + row);
+      }
+      return positions;
+    }
+    return ConstantVector.of(
+        column.type(),
+        column.equals(TableColumn.FILE_PATH)
+            ? filePath
+            : partitionValues.getOrDefault(column.name(), ScalarValue.ofNull()),
+        rowCount);
   }
 
   private void openFile(FileSplit file) throws IOException {
     String path = file.path();
+    filePath = ScalarValue.ofText(path);
+    nextPosition = file.startOffset();
     partitionValues = file.projection() == null ? Map.of() : file.projection().constants();
     TextFormat format = source.format();
     input =

@@ -352,4 +352,18 @@ class AggregateFunctionTest {
         .isInstanceOfSatisfying(
             QueryException.class, e -> assertThat(e.getSqlState()).isEqualTo(expectedState));
   }
+
+  @Test
+  void approximatePercentileBoundsTheRankErrorInAnyOrder() {
+    // Epoch seconds of one day, and outliers.
+    List<List<Object>> rows = new ArrayList<>();
+    IntStream.range(0, 86_400).forEach(i -> rows.add(TestRows.createRow(1_772_323_200.0 + i)));
+    List.of(0.0, -1e300, 1e300).forEach(outlier -> rows.add(TestRows.createRow(outlier)));
+    List<Expression> fraction = List.of(createFraction(0.5));
+    Object median = aggregateRows("approx_percentile", List.of(DataType.DOUBLE), rows, fraction);
+    assertThat((Double) median - 1_772_323_200).isBetween(43_150.0, 43_200.0);
+    Collections.shuffle(rows, new Random(1));
+    assertThat(aggregateRows("approx_percentile", List.of(DataType.DOUBLE), rows, fraction))
+        .isEqualTo(median);
+  }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import java.util.stream.IntStream;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -458,6 +459,37 @@ final class FileLoadTest {
             "line " + (rowCount + 1),
             "option columns");
       }
+    }
+  }
+
+  @Test
+  void windowWithoutOrderFollowsTheRecordsOfFiles() throws IOException {
+    Path files = Files.createTempDirectory(directory, "ordered");
+    // The first file has several parts, and the values descend.
+    int rowCount = 1_000_000;
+    Files.write(
+        files.resolve("a.csv"),
+        IntStream.range(0, rowCount).mapToObj(i -> (rowCount - i) + ",some padding").toList());
+    Files.writeString(files.resolve("b.csv"), "0,x\n-1,x\n");
+    assertThat(
+            runSql(
+                session,
+                """
+                SELECT count(*) FROM (SELECT id, row_number() OVER () AS line, lag(id) OVER (PARTITION BY id % 2 = 0) AS previous
+                  FROM read_csv('%s/*.csv', header => false) f (id)) lines
+                WHERE id + line = 1000001 AND coalesce(previous - id, 2) = 2
+                """
+                    .replace("%s", files.toString())))
+        .containsExactly("1000002");
+
+    Path parquet = files.resolve("c.parquet");
+    runSql(session, "COPY (SELECT * FROM (VALUES (2), (3), (1)) v (id)) TO '%s' (FORMAT parquet)".formatted(parquet));
+    for (String call :
+        List.of(
+            "read_json('%s')".formatted(writeFile("{\"id\": 2}\n{\"id\": 3}\n{\"id\": 1}\n")),
+            "read_parquet('%s')".formatted(parquet))) {
+      assertThat(runSql(session, "SELECT id, row_number() OVER () FROM " + call))
+          .containsExactlyInAnyOrder("2|1", "3|2", "1|3");
     }
   }
 }

@@ -144,6 +144,10 @@ final class Coercions {
   /** Converts by any cast that exists. An untyped literal is parsed now, as in PostgreSQL. */
   Expression convertType(Expression expression, DataType type) {
     expression = oversizedLiterals.adjustForConversion(expression, type);
+    if (ArrayDimensions.losesDimensions(expression.type(), type)) {
+      throw QueryException.createUnsupported(
+          "converting type %s to %s, which has fewer dimensions".formatted(expression.type(), type));
+    }
     // A parameter has no length, and keeps its trailing spaces.
     parameterTypes.recordConversion(expression, type.isChar() ? DataType.BPCHAR : type);
     if (type.isBpchar() && expression.type().hasCharLength()) {
@@ -303,12 +307,15 @@ final class Coercions {
   }
 
   private Expression applyCast(Expression operand, TypeName typeName) {
-    DataType type = addLiteralDimensions(operand, typeName.type());
+    DataType type = ArrayDimensions.addDimensions(addLiteralDimensions(operand, typeName.type()), operand.type());
     if (type.kind() == TypeKind.TEXT) {
-      if (typeName.name().equals(TypeName.SINGLE_BYTE_CHAR) && operand.type().isNumber()) {
+      if (!typeName.name().equals(TypeName.SINGLE_BYTE_CHAR)) {
+        return castToText(operand, typeName);
+      } else if (operand.type().isNumber()) {
         throw QueryException.createUnsupported("a cast of a number to type \"char\"");
       }
-      return castToText(operand, typeName);
+      return convertToVariant(
+          createCall("single_byte_char", List.of(convertType(operand, DataType.TEXT))), type);
     } else if (type.isNested()
         && operand.type().equals(type)
         && operand.type().containsType(DataType::isChar)) {

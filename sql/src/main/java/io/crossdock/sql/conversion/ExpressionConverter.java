@@ -490,11 +490,19 @@ final class ExpressionConverter {
         : coercions.createCall(
             "array",
             elements.stream()
-                .map(element ->
-                    convertCast(
-                        element,
-                        AlgebraNodes.findConstruct(element) == Form.ARRAY ? type : elementType))
+                .map(element -> convertElementCast(element, type, elementType))
                 .toList());
+  }
+
+  private Expression convertElementCast(RexNode element, TypeName arrayType, TypeName elementType) {
+    if (AlgebraNodes.findConstruct(element) == Form.ARRAY) {
+      return convertCast(element, arrayType);
+    }
+    Expression value =
+        (elementType.type().kind() == TypeKind.TEXT ? withPreservedScales() : this)
+            .convertExpression(element);
+    return coercions.castExplicitly(
+        value, value.type().kind() == TypeKind.ARRAY ? arrayType : elementType);
   }
 
   private Expression convertRow(Construct.Row row, List<Expression> values) {

@@ -46,6 +46,19 @@ final class GroupingConverter {
   /** The aggregates for which DISTINCT is dropped, because duplicates do not change the result. */
   private static final Set<String> IDEMPOTENT_AGGREGATES = Set.of("min", "max", "any_value");
 
+  /** PostgreSQL keeps keys apart that differ in these, which can convert to equal expressions. */
+  private static final Set<Construct.Form> DISTINCT_FORMS =
+      Set.of(
+          Construct.Form.CASE,
+          Construct.Form.SIMPLE_CASE,
+          Construct.Form.NULLIF,
+          Construct.Form.COALESCE,
+          Construct.Form.IS_NULL,
+          Construct.Form.IS_NOT_NULL,
+          Construct.Form.IS_TRUE,
+          Construct.Form.IS_FALSE,
+          Construct.Form.IS_UNKNOWN);
+
   private final QueryContext context;
   private final AlgebraNodes.Grouping grouping;
   private final List<RexNode> inputValues;
@@ -146,6 +159,9 @@ final class GroupingConverter {
                 keys.get(i).equals(column)
                     && !isSeparateKey(inputIndex)
                     && !isSeparateKey(keyInputs.get(i).nth(0))
+                    && (grouping.getGroupingSets().size() == 1
+                        || listForms(inputValues.get(keyInputs.get(i).nth(0)))
+                            .equals(listForms(inputValues.get(inputIndex))))
                     && haveEqualDeclarations(keyExpressions.get(i), value))
             .findFirst()
             .orElse(keys.size());
@@ -161,6 +177,18 @@ final class GroupingConverter {
     }
     keyInputs.set(keyIndex, keyInputs.get(keyIndex).set(inputIndex));
     return keyIndex;
+  }
+
+  private static List<Construct> listForms(RexNode key) {
+    List<Construct> forms = new ArrayList<>();
+    if (key instanceof RexCall call) {
+      if (AlgebraNodes.findConstruct(call) instanceof Construct.Form form
+          && DISTINCT_FORMS.contains(form)) {
+        forms.add(form);
+      }
+      call.getOperands().forEach(operand -> forms.addAll(listForms(operand)));
+    }
+    return forms;
   }
 
   private int getSelectOffset(int keyIndex) {
@@ -277,6 +305,10 @@ final class GroupingConverter {
         !call.isDistinct()
             && call.sortKeys().isEmpty()
             && AggregateAligner.CONCATENATING_AGGREGATES.contains(call.name());
+    if (call.name().equals("approx_percentile")) {
+      calls.add(convertApproximatePercentile(call));
+      return output;
+    }
     calls.add(
         takesInputOrder
             ? new AggregateCall(
@@ -289,6 +321,27 @@ final class GroupingConverter {
                 List.of())
             : call);
     return output;
+  }
+
+  /**
+   * No bounded sketch limits the rank's error and also ignores the order of its input, so only a
+   * stream uses one. See journal/bugs/approximate-percentile-outside-data.md.
+   */
+  private AggregateCall convertApproximatePercentile(AggregateCall call) {
+    if (context.resolver.isStreaming()
+        || call.isDistinct()
+        || !(call.arguments().getLast() instanceof Literal fraction)) {
+      return call;
+    }
+    Column value = builder.computeColumn(call.arguments().getFirst());
+    return new AggregateCall(
+        call.output(),
+        "percentile_disc",
+        List.of(fraction, value),
+        false,
+        call.filter(),
+        List.of(SortKey.ofAscending(value)),
+        List.of());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.crossdock.sql.conversion;
 
+import io.crossdock.sql.decorrelation.PartialFunctions;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -147,11 +148,17 @@ final class PlanBuilder {
       return folded;
     }
     return computeColumn(
-        filter == null || !FunctionRegistry.canFail(folded)
+        filter == null || !(FunctionRegistry.canFail(folded) || readsPartialColumn(folded))
             ? folded
             : new Expression.Case(
                 List.of(new Expression.When(filter, folded)),
                 Expression.Literal.ofNull(folded.type())));
+  }
+
+  /** The optimizer computes such a column of a subquery only for the rows that select it. */
+  private boolean readsPartialColumn(Expression value) {
+    return !context.resolver.isStreaming()
+        && PartialFunctions.computesAny(input, Expressions.findColumns(value));
   }
 
   List<SortKey> computeSortKeys(List<Expression> values, List<Construct.SortOrder> orders) {

@@ -156,6 +156,9 @@ final class Predicates {
           SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
     }
     String operator = quantified.operator();
+    if (Coercions.findComparison(operator) == null) {
+      checkBooleanOperator(operator, value, array.type());
+    }
     if (Coercions.findComparison(operator) != null
         && array.type().getElementType().kind() == TypeKind.TEXT) {
       DataType type = TypeCoercion.findComparisonType(value.type(), array.type().getElementType());
@@ -210,6 +213,18 @@ final class Predicates {
           name + " over an array that is not a constructor or a constant");
     }
     return coercions.createCall(name, List.of(value, array));
+  }
+
+  private void checkBooleanOperator(String operator, Expression value, DataType arrayType) {
+    DataType elementType = arrayType.getElementType();
+    if (elementType.kind() == TypeKind.ARRAY) {
+      checkBooleanOperator(operator, value, elementType);
+    } else if (!applyOperator(operator, List.of(value, Literal.ofNull(elementType)))
+        .type()
+        .equals(DataType.BOOLEAN)) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+    }
   }
 
   /** {@code operands} are two periods. Each includes its start, and its end only if it is empty. */

@@ -1,5 +1,6 @@
 package io.crossdock.sql.conversion;
 
+import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -138,6 +139,9 @@ final class RelationConverter {
       case Relation.Scan scan -> {
         if (scan.source() instanceof ScanSource.Kafka(SourceDefinition source)) {
           return convertSource(scan, source);
+        } else if (scan.source() instanceof ScanSource.TextFiles
+            || scan.source() instanceof ScanSource.ParquetFiles) {
+          return convertFiles(scan);
         }
         node =
             PlanNode.TableScan.of(
@@ -154,6 +158,18 @@ final class RelationConverter {
                   rows.rows());
     }
     return new ConvertedPlan(node, node.getOutputColumns());
+  }
+
+  /** The scan has further columns, by which a window can follow the order of the records. */
+  private ConvertedPlan convertFiles(Relation.Scan relation) {
+    PlanNode scan =
+        PlanNode.TableScan.of(
+            context.ids.createScanId(),
+            relation.source(),
+            LogicalNodes.concatenate(relation.columns(), ElementOrder.RECORD_POSITION).stream()
+                .map(this::createScanColumn)
+                .toList());
+    return new ConvertedPlan(scan, scan.getOutputColumns().subList(0, relation.columns().size()));
   }
 
   private ConvertedPlan convertSource(Relation.Scan relation, SourceDefinition source) {
@@ -282,37 +298,75 @@ final class RelationConverter {
     ConvertedPlan left = convertNode(join.getLeft());
     ConvertedPlan right = convertNode(join.getRight());
     List<Column> fields = Stream.concat(left.fields().stream(), right.fields().stream()).toList();
+    JoinType type = JoinType.valueOf(join.getJoinType().name());
+    RexNode condition = join.getCondition();
     ConvertedPlan plan =
-        joinInputs(
-            JoinType.valueOf(join.getJoinType().name()),
-            left.node(),
-            right.node(),
-            fields,
-            join.getCondition());
+        AlgebraNodes.findConstruct(condition) instanceof Construct.JoinKind kind
+            ? convertExtendedJoin(
+                kind, type, left, right, ((RexCall) condition).getOperands().getFirst())
+            : joinInputs(type, left.node(), right.node(), fields, condition);
     if (!plan.fields().equals(fields)) {
       context.registerFromItems(join, plan.fields());
     }
     return plan;
   }
 
+  private ConvertedPlan convertExtendedJoin(
+      Construct.JoinKind kind,
+      JoinType type,
+      ConvertedPlan left,
+      ConvertedPlan right,
+      RexNode condition) {
+    List<Column> fields = LogicalNodes.concatenate(left.fields(), right.fields());
+    if (kind == Construct.JoinKind.ASOF) {
+      List<Expression> conjuncts = tryConvertConjuncts(fields, condition);
+      if (conjuncts == null) {
+        throw AsOfJoin.createUnsupportedCondition();
+      }
+      return new ConvertedPlan(
+          new AsOfJoin(context, left.node(), right.node()).createJoin(type, conjuncts), fields);
+    }
+    PlanNode join =
+        joinInputs(JoinType.valueOf(kind.name()), left.node(), right.node(), fields, condition)
+            .node();
+    // No name reaches these columns, but the algebra's row has their positions.
+    List<Assignment> placeholders =
+        right.fields().stream()
+            .map(field ->
+                new Assignment(context.copyColumn(field), Expression.Literal.ofNull(field.type())))
+            .toList();
+    return new ConvertedPlan(
+        LogicalNodes.appendColumns(join, placeholders),
+        LogicalNodes.concatenate(
+            left.fields(), placeholders.stream().map(Assignment::column).toList()));
+  }
+
+  /**
+   * Returns null if {@code condition} needs a column for each pair of rows, as a subquery or a
+   * repeated volatile operand does.
+   */
+  private @Nullable List<Expression> tryConvertConjuncts(List<Column> fields, RexNode condition) {
+    if (AlgebraNodes.containsSubquery(condition)) {
+      return null;
+    }
+    PlanBuilder builder = new PlanBuilder(context, LogicalNodes.SINGLE_ROW);
+    ExpressionConverter converter = new ExpressionConverter(context, builder, fields, null);
+    List<Expression> conjuncts =
+        Expressions.splitConjuncts(
+            Expressions.combineConjuncts(
+                splitConjuncts(condition)
+                    .map(conjunct -> converter.convertCondition(conjunct, "JOIN/ON"))
+                    .toList()));
+    return builder.getNode().equals(LogicalNodes.SINGLE_ROW) ? conjuncts : null;
+  }
+
   /** Joins on a condition over {@code fields}. The result can have other columns for them. */
   ConvertedPlan joinInputs(
       JoinType type, PlanNode left, PlanNode right, List<Column> fields, RexNode condition) {
     Decorrelator decorrelator = context.decorrelator;
-    if (!AlgebraNodes.containsSubquery(condition)) {
-      PlanBuilder builder = new PlanBuilder(context, LogicalNodes.SINGLE_ROW);
-      ExpressionConverter converter = new ExpressionConverter(context, builder, fields, null);
-      List<Expression> conjuncts =
-          Expressions.splitConjuncts(
-              Expressions.combineConjuncts(
-                  splitConjuncts(condition)
-                      .map(conjunct -> converter.convertCondition(conjunct, "JOIN/ON"))
-                      .toList()));
-      // Like a subquery, a repeated volatile operand needs a column for each pair of rows.
-      if (builder.getNode().equals(LogicalNodes.SINGLE_ROW)) {
-        return new ConvertedPlan(
-            decorrelator.createJoin(type, left, right, conjuncts, null), fields);
-      }
+    List<Expression> conjuncts = tryConvertConjuncts(fields, condition);
+    if (conjuncts != null) {
+      return new ConvertedPlan(decorrelator.createJoin(type, left, right, conjuncts, null), fields);
     }
     // An outer join's condition becomes a correlated filter on the side that can be unmatched.
     return switch (type) {
@@ -324,20 +378,20 @@ final class RelationConverter {
                   condition,
                   "JOIN/ON"),
               fields);
-      case LEFT -> joinMatches(left, right, fields, condition);
-      case RIGHT -> joinMatches(right, left, fields, condition);
+      case LEFT, SEMI, ANTI -> joinMatches(type, left, right, fields, condition);
+      case RIGHT -> joinMatches(JoinType.LEFT, right, left, fields, condition);
       default -> joinFully(left, right, fields, condition);
     };
   }
 
   private ConvertedPlan joinMatches(
-      PlanNode outer, PlanNode inner, List<Column> fields, RexNode condition) {
+      JoinType type, PlanNode outer, PlanNode inner, List<Column> fields, RexNode condition) {
     if (Collections.disjoint(OuterColumns.findOuterColumns(inner), outer.getOutputColumns())) {
       context.volatileCalls.markSingleEvaluation(inner);
     }
     return new ConvertedPlan(
         context.decorrelator.createJoin(
-            JoinType.LEFT,
+            type,
             outer,
             applyCondition(inner, fields, condition, "JOIN/ON"),
             List.of(),
@@ -353,7 +407,7 @@ final class RelationConverter {
         context.materializer.prepareForCopies(LogicalNodes.appendRowId(right, rowId));
     PlanNode leftJoin =
         context.materializer.prepareForCopies(
-            joinMatches(left, rightRows, fields, condition).node());
+            joinMatches(JoinType.LEFT, left, rightRows, fields, condition).node());
     PlanCopier rightCopier = new PlanCopier(context.ids);
     PlanCopier joinCopier = new PlanCopier(context.ids);
     PlanNode unmatchedRows =

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives all references to a WITH query of one statement the same rows. A repeatable query is
- * inlined. Any other is a stage, or constant rows if a query that runs during planning reads it.
+ * inlined, unless that multiplies the plan. Any other is a stage, or constant rows if a query that runs during planning reads it.
  */
 final class WithQueries {
   private static final String FEATURE =
@@ -74,6 +74,16 @@ final class WithQueries {
     ConvertedPlan plan = new RelationConverter(context).convertNode(definition);
     context.volatileCalls.markSingleEvaluation(plan.node());
     if (!query.isRepeated() || Repeatability.isRepeatable(plan.node())) {
+      if (query.isRepeated()
+          && query.isMaterialized()
+          && query.multipliesPlan()
+          && !context.resolver.isStreaming()
+          && OuterColumns.findOuterColumns(plan.node()).isEmpty()) {
+        Evaluation evaluation = new Evaluation(query, List.copyOf(viewScans), context.iterationId);
+        return plan.withNode(
+            Materializer.createReference(
+                ids.computeIfAbsent(evaluation, _ -> materializer.createId()), plan.node()));
+      }
       return query.isMaterialized() ? plan.withNode(addBarriers(plan.node())) : plan;
     }
     boolean isInvariant =

@@ -1,5 +1,6 @@
 package io.crossdock.sql.decorrelation;
 
+import io.crossdock.plan.table.TableColumn;
 import com.google.common.collect.Lists;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -24,6 +25,10 @@ public final class ElementOrder {
 
   /** The name of the last column of a recursive query's rows, which numbers their iterations. */
   public static final String ITERATION_COLUMN_NAME = "$iteration";
+
+  /** The columns that order the records of {@code read_csv} and the other file functions. */
+  public static final List<TableColumn> RECORD_POSITION =
+      List.of(TableColumn.FILE_PATH, TableColumn.ROW_POSITION);
 
   private ElementOrder() {}
 
@@ -56,8 +61,8 @@ public final class ElementOrder {
   }
 
   /**
-   * Returns keys that order the elements within each array, if {@code node} unnests many arrays, or
-   * the iterations of a recursive query.
+   * Returns keys that order the elements within each array, if {@code node} unnests many arrays, the
+   * iterations of a recursive query, or the records of files.
    */
   private static List<SortKey> findOrderWithinArrays(PlanNode node) {
     return switch (node) {
@@ -74,6 +79,11 @@ public final class ElementOrder {
       case PlanNode.Project _, PlanNode.Filter _, PlanNode.Barrier _ ->
           retainIfAvailable(node, findOrderWithinArrays(node.getInputs().getFirst()));
       case PlanNode.Join join when followsLeftInput(join) -> findOrderWithinArrays(join.left());
+      case PlanNode.TableScan scan when !(scan.source() instanceof ScanSource.IcebergTable) ->
+          scan.columns().stream()
+              .filter(column -> RECORD_POSITION.contains(column.source()))
+              .map(column -> SortKey.ofAscending(column.column()))
+              .toList();
       case PlanNode.Values _ ->
           node.getOutputColumns().stream()
               .filter(column -> column.name().equals(ITERATION_COLUMN_NAME))

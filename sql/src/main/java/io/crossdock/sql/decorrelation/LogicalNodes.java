@@ -229,7 +229,7 @@ public final class LogicalNodes {
         counts);
   }
 
-  static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {
+  public static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {
     return Stream.<T>concat(first.stream(), second.stream()).distinct().toList();
   }
 }

@@ -111,6 +111,15 @@ public final class PartialFunctions {
         input -> guardLeaves(input, condition, isBelowPartial || occurInNode(node, true)));
   }
 
+  /** Returns true if a projection of {@code plan} computes one of {@code columns} with one. */
+  public static boolean computesAny(PlanNode plan, Set<Column> columns) {
+    return plan.findNodes(PlanNode.Project.class).stream()
+        .flatMap(project -> project.assignments().stream())
+        .anyMatch(assignment ->
+            columns.contains(assignment.column())
+                && occurInExpression(assignment.expression(), false));
+  }
+
   private static boolean isFallibleJoinKey(Expression conjunct) {
     return FunctionRegistry.canFail(conjunct)
         && Expressions.containsMatch(
@@ -128,7 +137,8 @@ public final class PartialFunctions {
                     && !Expressions.findColumns(right).isEmpty());
   }
 
-  static boolean isPartial(Expression expression) {
+  /** Tests only the top operation of {@code expression}. */
+  public static boolean isPartial(Expression expression) {
     boolean isCandidate =
         switch (expression) {
           case Expression.Call call -> !ARITHMETIC_OPERATORS.contains(call.name());

@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.sql.optimizer.rule.PartialFunctionPullUp;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -90,6 +91,7 @@ public final class Optimizer {
   private PlanNode rewritePlan(
       PlanNode plan, CardinalityEstimator estimator, StagePlanner stagePlanner) {
     PlanNode result = CatalogRowPruner.prunePlan(pushPredicates(plan), context);
+    result = PartialFunctionPullUp.rewritePlan(result);
     if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
       result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
     }

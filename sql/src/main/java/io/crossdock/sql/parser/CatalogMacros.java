@@ -39,10 +39,7 @@ final class CatalogMacros {
           case "pg_get_userbyid" ->
               "(SELECT role_name FROM pg_catalog.crossdock_roles WHERE role_oid = $1)";
           case "format_type" ->
-              """
-              (SELECT type_sql_name FROM pg_catalog.crossdock_types WHERE type_oid = $1)
-              || CASE WHEN $2::integer >= 4 THEN '(' || (($2::integer - 4) >> 16) || ',' || (($2::integer - 4) & 65535) || ')' ELSE '' END\
-              """;
+              "add_type_modifier((SELECT type_sql_name FROM pg_catalog.crossdock_types WHERE type_oid = $1), coalesce($2::integer, -2))";
           case "to_regclass" ->
               "(SELECT relation_oid FROM pg_catalog.crossdock_spellings WHERE spelling = normalize_relation_name($1::text))";
           case "to_regtype" ->
@@ -61,7 +58,12 @@ final class CatalogMacros {
           case "pg_advisory_unlock_all" -> "''::text";
           case "pg_encoding_to_char" -> "CASE $1 WHEN 6 THEN 'UTF8' END";
           case "generate_subscripts" ->
-              "generate_series(1, CASE WHEN $2 = 1 THEN cardinality($1) ELSE 0 END)";
+              arguments.size() < 3
+                  ? "generate_series(1, array_length($1, $2))"
+                  : """
+                  generate_series(CASE WHEN $3 THEN array_length($1, $2) ELSE 1 END,
+                    CASE WHEN $3 THEN 1 ELSE array_length($1, $2) END, CASE WHEN $3 THEN -1 WHEN NOT $3 THEN 1 END)\
+                  """;
           case "_pg_expandarray" ->
               "ROW(unnest($1), generate_series(1, cardinality($1)))::row(x smallint, n integer)";
           // NULL is PostgreSQL's result for an object that does not exist.

@@ -1,5 +1,10 @@
 package io.crossdock.sql.parser;
 
+import io.crossdock.sql.syntax.Construct.JoinKind;
+import io.crossdock.sql.syntax.AliasedJoin;
+import io.crossdock.sql.syntax.ExtendedJoin;
+import java.util.regex.Pattern;
+import java.util.Locale;
 import static io.crossdock.sql.syntax.SyntaxNodes.addAlias;
 import static io.crossdock.sql.syntax.SyntaxNodes.createCall;
 import static io.crossdock.sql.syntax.SyntaxNodes.createIdentifier;
@@ -44,6 +49,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class FromParser {
   private static final Set<String> FILE_FUNCTIONS = Set.of("read_parquet", "read_csv", "read_json");
+
+  private static final Set<String> STANDARD_JOIN_WORDS =
+      Set.of("inner", "left", "right", "full", "outer");
+
+  /** The joins of DuckDB, Spark and ClickHouse, which PostgreSQL would take for aliases. */
+  private static final Set<String> EXTENDED_JOIN_WORDS =
+      Set.of("semi", "anti", "asof", "positional", "paste");
+
+  private static final Pattern SUPPORTED_JOIN =
+      Pattern.compile("(left )?(semi|anti|asof)|(semi|anti) left|asof (inner|left|left outer)");
+  private static final int MAX_JOIN_WORD_COUNT = 3;
 
   private final QueryGrammar cursor;
   private final List<QualifiedName> referencedNames = new ArrayList<>();
@@ -145,8 +161,8 @@ final class FromParser {
   }
 
   /**
-   * A comma binds less tightly than JOIN. Calcite shows a lateral item only the left side of its
-   * own join, so a chain that has one is attached item by item where that is equivalent.
+   * A comma binds less tightly than JOIN. A chain that has a lateral item is attached item by item
+   * where that is equivalent, so that the item's own join has the columns that it reads.
    */
   private static SqlNode appendItem(SqlNode from, SqlNode item) {
     if (item instanceof SqlJoin join && isLateralChain(join, false)) {
@@ -175,35 +191,75 @@ final class FromParser {
     SqlNode left = parseItem();
     while (true) {
       boolean isNatural = cursor.acceptTokens("natural");
-      JoinType type = parseJoinType();
+      JoinKind kind = findJoinKind();
+      JoinType type = kind == null ? parseJoinType() : parseExtendedType(kind, isNatural);
       if (type == null) {
         if (isNatural) {
           throw new ParseException();
         }
         cursor.exitNesting();
         return left;
-      } else if (isNatural || type == JoinType.CROSS) {
-        left = createJoin(left, isNatural, type, parseItem(), JoinConditionType.NONE, null);
-        continue;
       }
-      SqlNode right = parseJoinedItems();
-      if (cursor.acceptTokens("using")) {
-        left =
-            createJoin(
-                left,
-                false,
-                type,
-                right,
-                JoinConditionType.USING,
-                Queries.createList(cursor.parseParenthesizedList(cursor::SimpleIdentifier)));
-        if (cursor.isAt("as")) {
-          throw QueryException.createUnsupported("an alias of a USING clause");
-        }
-      } else {
-        cursor.expectTokens("on");
-        left = createJoin(left, false, type, right, JoinConditionType.ON, parseExpression());
-      }
+      SqlJoin join = parseRightInput(left, isNatural, type);
+      left = kind == null ? join : new ExtendedJoin(join, kind);
     }
+  }
+
+  private SqlJoin parseRightInput(SqlNode left, boolean isNatural, JoinType type)
+      throws ParseException {
+    if (isNatural || type == JoinType.CROSS) {
+      return createJoin(left, isNatural, type, parseItem(), JoinConditionType.NONE, null);
+    }
+    SqlNode right = parseJoinedItems();
+    if (!cursor.acceptTokens("using")) {
+      cursor.expectTokens("on");
+      return createJoin(left, false, type, right, JoinConditionType.ON, parseExpression());
+    }
+    SqlNode names = Queries.createList(cursor.parseParenthesizedList(cursor::SimpleIdentifier));
+    if (cursor.isAt("as")) {
+      throw QueryException.createUnsupported("an alias of a USING clause");
+    }
+    return createJoin(left, false, type, right, JoinConditionType.USING, names);
+  }
+
+  /** Returns the words before JOIN, such as "anti" and "left", or none if no JOIN follows them. */
+  private List<String> peekJoinWords() {
+    List<String> words = new ArrayList<>();
+    for (SqlToken token = cursor.peekToken(); !token.matches("join"); token = token.getNext()) {
+      if (words.size() == MAX_JOIN_WORD_COUNT
+          || !(STANDARD_JOIN_WORDS.contains(token.getKeyword())
+              || EXTENDED_JOIN_WORDS.contains(token.getKeyword()))) {
+        return List.of();
+      }
+      words.add(token.getKeyword());
+    }
+    return words;
+  }
+
+  /** Returns null unless the next tokens start a join that PostgreSQL lacks. */
+  private @Nullable JoinKind findJoinKind() {
+    List<String> words = peekJoinWords();
+    List<String> kinds = words.stream().filter(EXTENDED_JOIN_WORDS::contains).toList();
+    if (kinds.isEmpty()) {
+      return null;
+    }
+    String name = String.join(" ", words);
+    if (!SUPPORTED_JOIN.matcher(name).matches()) {
+      throw QueryException.createUnsupported(
+          name.toUpperCase(Locale.ROOT) + " JOIN; for an alias of that name, write AS before it");
+    }
+    return JoinKind.valueOf(kinds.getFirst().toUpperCase(Locale.ROOT));
+  }
+
+  private JoinType parseExtendedType(JoinKind kind, boolean isNatural) {
+    if (isNatural && kind == JoinKind.ASOF) {
+      throw QueryException.createUnsupported("NATURAL ASOF JOIN");
+    }
+    boolean isLeft = peekJoinWords().contains("left");
+    while (!cursor.readToken().matches("join")) {
+      // findJoinKind has checked these words.
+    }
+    return isLeft && kind == JoinKind.ASOF ? JoinType.LEFT : JoinType.INNER;
   }
 
   private @Nullable JoinType parseJoinType() throws ParseException {
@@ -235,7 +291,11 @@ final class FromParser {
     } else if (cursor.acceptTokens("(")) {
       SqlNode join = parseJoinedItems();
       cursor.expectTokens(")");
-      return isAtAlias() ? applyAlias(Queries.selectAll(join), parseAlias(""), false) : join;
+      if (!isAtAlias()) {
+        return join;
+      }
+      Alias alias = parseAlias("");
+      return addAlias(new AliasedJoin(join, alias.name(), alias.columnNames()), alias.name());
     }
     boolean hasTableKeyword = cursor.acceptTokens("table", "(");
     QualifiedName name = cursor.parseQualifiedName();
@@ -486,7 +546,10 @@ final class FromParser {
   }
 
   private boolean isAtAlias() {
-    return cursor.isAt("as") || (cursor.peekToken().isIdentifier() && !cursor.isAtQualify());
+    return cursor.isAt("as")
+        || (cursor.peekToken().isIdentifier()
+            && !cursor.isAtQualify()
+            && peekJoinWords().isEmpty());
   }
 
   private Alias parseAlias(String defaultName) throws ParseException {
@@ -521,7 +584,7 @@ final class FromParser {
     return cursor.expressionParser.parseExpression();
   }
 
-  private static SqlNode createJoin(
+  private static SqlJoin createJoin(
       SqlNode left,
       boolean isNatural,
       JoinType type,

@@ -42,7 +42,7 @@ final class SelectParser {
     select
         .getSelectList()
         .addAll(
-            cursor.isAt("from")
+            cursor.isAt("from") || cursor.isAt("where")
                 ? List.of(
                     SyntaxNodes.addAlias(SyntaxNodes.createNull(), Queries.PLACEHOLDER_COLUMN))
                 : cursor.parseList(this::parseSelectItem));

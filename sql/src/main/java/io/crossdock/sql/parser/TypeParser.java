@@ -43,6 +43,7 @@ final class TypeParser {
           "tsvector",
           "tsquery");
   private static final Pattern NUMBER = Pattern.compile("[+-]?\\d+(\\.\\d*)?");
+  private static final Pattern TWO_TIME_FIELDS = Pattern.compile("(?<![\\d:.])\\d+:\\d+(?![\\d:.])");
 
   private final TokenCursor cursor;
 
@@ -144,6 +145,10 @@ final class TypeParser {
     }
     type = new TypeName(type.name(), type.type(), parseModifier());
     text = text.strip();
+    if (firstField.equals("minute") && lastField.equals("second")) {
+      // With a fraction, two fields are minutes and seconds.
+      text = TWO_TIME_FIELDS.matcher(text).replaceAll("$0.0");
+    }
     // The last field is the unit of a final number, and smaller fields are discarded.
     String lastPart = text.substring(text.lastIndexOf(' ') + 1);
     if (NUMBER.matcher(lastPart).matches()) {
@@ -158,10 +163,6 @@ final class TypeParser {
       if (isExact) {
         return createLiteral(text.strip(), type);
       }
-    } else if (firstField.equals("minute")
-        && lastField.equals("second")
-        && text.matches("[+-]?\\d+:\\d+")) {
-      text += ".0";
     }
     SqlNode literal = createLiteral(text.strip(), type);
     return lastField.equals("second")

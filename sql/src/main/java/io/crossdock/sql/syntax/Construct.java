@@ -67,6 +67,13 @@ public sealed interface Construct {
     OPERAND
   }
 
+  /** Holds the condition of an {@link ExtendedJoin}. */
+  enum JoinKind implements Construct {
+    SEMI,
+    ANTI,
+    ASOF
+  }
+
   /** The lexical class of a constant. */
   enum ConstantKind {
     NULL,

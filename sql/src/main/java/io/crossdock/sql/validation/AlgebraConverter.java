@@ -1,5 +1,7 @@
 package io.crossdock.sql.validation;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.ImmutableList;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.syntax.Construct;
@@ -54,6 +56,9 @@ final class AlgebraConverter extends SqlToRelConverter {
           .withRelBuilderConfigTransform(
               builder -> builder.withSimplify(false).withSimplifyValues(false).withBloat(-1));
 
+  /** See {@link WithQuery#multipliesPlan}. */
+  private static final int MAX_COPY_COUNT = 3;
+
   private final QueryValidator queryValidator;
   private final Function<String, ResolvedRelation> relationLoader;
   private final IdentityHashMap<SqlWithItem, WithQuery> withQueries = new IdentityHashMap<>();
@@ -63,6 +68,9 @@ final class AlgebraConverter extends SqlToRelConverter {
    */
   private final IdentityHashMap<SqlWithItem, Integer> workTableReferenceCounts =
       new IdentityHashMap<>();
+
+  /** The WITH queries that the definition being converted inlines, at any depth. */
+  private Multiset<WithQuery> inlinedQueries = HashMultiset.create();
 
   private int fromItemCount;
 
@@ -121,6 +129,20 @@ final class AlgebraConverter extends SqlToRelConverter {
         SqlKind.UNION);
   }
 
+  private RelNode convertDefinition(WithQuery query, SqlWithItem item) {
+    Multiset<WithQuery> enclosingQueries = inlinedQueries;
+    inlinedQueries = HashMultiset.create();
+    RelNode definition = convertToAlgebra(item.query);
+    if (inlinedQueries.entrySet().stream().anyMatch(copies -> copies.getCount() > MAX_COPY_COUNT)) {
+      query.markAsMultiplying();
+    } else {
+      enclosingQueries.addAll(inlinedQueries);
+    }
+    enclosingQueries.add(query);
+    inlinedQueries = enclosingQueries;
+    return definition;
+  }
+
   private WithQuery getWithQuery(SqlWithItem item) {
     return withQueries.computeIfAbsent(item, WithQuery::new);
   }
@@ -154,7 +176,7 @@ final class AlgebraConverter extends SqlToRelConverter {
         withQuery = getWithQuery(item);
         // Each iteration evaluates a recursive term again.
         withQuery.addEvaluations(workTableReferenceCounts.isEmpty() ? 1 : 2);
-        input = convertToAlgebra(item.query);
+        input = convertDefinition(withQuery, item);
       }
       default -> input = convertToAlgebra(definition);
     }

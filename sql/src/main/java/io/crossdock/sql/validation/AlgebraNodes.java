@@ -71,6 +71,7 @@ public final class AlgebraNodes {
     private final SqlWithItem item;
     private int evaluationCount;
     private int referenceCount;
+    private boolean multipliesPlan;
 
     WithQuery(SqlWithItem item) {
       this.item = item;
@@ -87,6 +88,15 @@ public final class AlgebraNodes {
      */
     public boolean isMaterialized() {
       return item instanceof WithItem declared ? declared.isMaterialized() : referenceCount > 1;
+    }
+
+    /** Returns true if inlining the query's own references copies another WITH query many times. */
+    public boolean multipliesPlan() {
+      return multipliesPlan;
+    }
+
+    void markAsMultiplying() {
+      multipliesPlan = true;
     }
 
     /** Returns true if the query has several evaluations, which must return the same rows. */

@@ -1,5 +1,7 @@
 package io.crossdock.sql.validation;
 
+import org.apache.calcite.sql.JoinType;
+import io.crossdock.sql.syntax.ExtendedJoin;
 import com.google.common.collect.Sets;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Queries;
@@ -49,7 +51,9 @@ final class FromColumns {
       columns.addAll(mergedJoinColumns.get(item));
     } else if (item instanceof SqlJoin join) {
       columns.addAll(getColumns(join.getLeft()));
-      columns.addAll(getColumns(join.getRight()));
+      if (ExtendedJoin.hasRightColumns(join)) {
+        columns.addAll(getColumns(join.getRight()));
+      }
     } else {
       String alias = SyntaxNodes.getAlias(item);
       SqlValidatorNamespace namespace = validator.getItemNamespace(item);
@@ -91,13 +95,17 @@ final class FromColumns {
     for (String name : names) {
       VisibleColumn left = removeColumn(leftColumns, name, "left");
       VisibleColumn right = removeColumn(rightColumns, name, "right");
+      boolean isTime = ExtendedJoin.isAsOf(join) && name.equals(names.getLast());
       equalities.add(
           SyntaxNodes.createCall(
-              new Construct.Operator("="), left.expression(), right.expression()));
+              new Construct.Operator(isTime ? ">=" : "="), left.expression(), right.expression()));
+      if (!ExtendedJoin.hasRightColumns(join)) {
+        continue;
+      }
       Set<SqlValidatorNamespace> sources =
           Sets.union(left.sources(), right.sources()).immutableCopy();
       SqlNode merged =
-          switch (join.getJoinType()) {
+          switch (isTime ? JoinType.LEFT : join.getJoinType()) {
             case FULL ->
                 SyntaxNodes.createCall(
                     Construct.Form.COALESCE, left.expression(), right.expression());
@@ -110,7 +118,9 @@ final class FromColumns {
     }
     columns.addAll(leftColumns);
     columns.addAll(rightColumns);
-    mergedJoinColumns.put(join, columns);
+    if (ExtendedJoin.hasRightColumns(join)) {
+      mergedJoinColumns.put(join, columns);
+    }
     return equalities.isEmpty()
         ? SyntaxNodes.createConstant(Construct.ConstantKind.BOOLEAN, "true")
         : SyntaxNodes.createCall(Construct.Form.AND, equalities);

@@ -86,6 +86,7 @@ final class NameResolver {
           : call;
     }
     int firstAggregateId = validator.getOuterAggregates().getNextId();
+    int firstReferenceIndex = validator.getOuterReferences().size();
     List<SqlNode> operands = new ArrayList<>();
     for (SqlNode operand : call.getOperandList()) {
       if (construct instanceof Construct.Row
@@ -107,9 +108,13 @@ final class NameResolver {
       validateOperands(construct, operands);
     }
     if (construct instanceof Construct.Aggregate) {
-      return validator
-          .getOuterAggregates()
-          .extractIfOuter(SyntaxNodes.createCall(construct, operands));
+      List<SqlValidatorNamespace> references = validator.getOuterReferences();
+      List<SqlValidatorNamespace> items = references.subList(firstReferenceIndex, references.size());
+      ConstructCall aggregate = SyntaxNodes.createCall(construct, operands);
+      // The references include those of subqueries, to which a local item is an outer one.
+      return items.stream().noneMatch(this::isLocalItem) && items.stream().anyMatch(this::isInScope)
+          ? validator.getOuterAggregates().extractIfOuter(aggregate)
+          : aggregate;
     } else if (!operands.isEmpty()
         && SyntaxNodes.findConstruct(operands.getLast()) == Construct.Form.QUERY) {
       SqlNode query = ((ConstructCall) operands.getLast()).operand(0);
@@ -234,6 +239,17 @@ final class NameResolver {
     return items;
   }
 
+  private boolean isInScope(SqlValidatorNamespace item) {
+    for (SqlValidatorScope level = scope;
+        level instanceof DelegatingScope inner;
+        level = inner.getParent()) {
+      if (level instanceof ListScope list && list.getChildren().contains(item)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isLocalItem(SqlValidatorNamespace item) {
     return scope instanceof ListScope list && list.getChildren().contains(item);
   }
@@ -270,10 +286,12 @@ final class NameResolver {
   }
 
   SqlNode createReference(SqlValidatorNamespace item, int index) {
-    return isLocalItem(item)
-        ? SyntaxNodes.createIdentifier(
-            validator.getAlias(item), item.getRowType().getFieldList().get(index).getName())
-        : SyntaxNodes.createCall(new Construct.OuterColumn(item, index));
+    if (isLocalItem(item)) {
+      return SyntaxNodes.createIdentifier(
+          validator.getAlias(item), item.getRowType().getFieldList().get(index).getName());
+    }
+    validator.getOuterReferences().add(item);
+    return SyntaxNodes.createCall(new Construct.OuterColumn(item, index));
   }
 
   private SqlNode createWholeRow(QualifiedName qualifier) {

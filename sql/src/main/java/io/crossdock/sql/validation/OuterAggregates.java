@@ -25,11 +25,11 @@ final class OuterAggregates {
   }
 
   /**
-   * Returns a resolved aggregate {@code call}, or a reference if it belongs to an enclosing query.
+   * Returns a resolved aggregate {@code call} that reads an enclosing query's column, or a reference
+   * if it reads no other.
    */
   SqlNode extractIfOuter(ConstructCall call) {
-    if (!SyntaxNodes.containsConstruct(call, OuterColumn.class::isInstance)
-        || containsLocalColumn(call)) {
+    if (containsLocalColumn(call)) {
       return call;
     } else if (SyntaxNodes.containsConstruct(
         call,

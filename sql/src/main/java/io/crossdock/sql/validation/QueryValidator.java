@@ -1,5 +1,11 @@
 package io.crossdock.sql.validation;
 
+import org.apache.calcite.sql.validate.ListScope;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.SqlWith;
+import io.crossdock.sql.syntax.AliasedJoin;
+import io.crossdock.sql.syntax.ExtendedJoin;
+import java.util.Collection;
 import com.google.common.collect.Sets;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
@@ -62,6 +68,13 @@ final class QueryValidator extends SqlValidatorImpl {
   private final OuterAggregates outerAggregates = new OuterAggregates();
   private final Set<SqlValidatorNamespace> markedItems = Sets.newIdentityHashSet();
   private final Set<SqlValidatorNamespace> hiddenItems = Sets.newIdentityHashSet();
+
+  /** The items on the left of the joins whose right input is being validated. */
+  private List<SqlValidatorNamespace> precedingItems = new ArrayList<>();
+
+  /** The FROM item of each {@link Construct.OuterColumn} so far. */
+  private final List<SqlValidatorNamespace> outerReferences = new ArrayList<>();
+
   private final CatalogReader catalog;
   private final Function<String, ResolvedRelation> relationLoader;
   private final UnaryOperator<QualifiedName> nameQualifier;
@@ -107,6 +120,11 @@ final class QueryValidator extends SqlValidatorImpl {
     return outerAggregates;
   }
 
+  /** Returns a list that grows with each reference to an enclosing query's FROM item. */
+  List<SqlValidatorNamespace> getOuterReferences() {
+    return outerReferences;
+  }
+
   /** See {@link AlgebraNodes.FromItem#hasRowMarker}. */
   void addRowMarker(SqlValidatorNamespace item) {
     markedItems.add(item);
@@ -143,6 +161,9 @@ final class QueryValidator extends SqlValidatorImpl {
 
   @Override
   protected void validateFrom(SqlNode item, RelDataType targetRowType, SqlValidatorScope scope) {
+    if (SqlUtil.stripAs(item) instanceof SqlCall call && call.getKind() == SqlKind.LATERAL) {
+      exposePrecedingItems(call.operand(0));
+    }
     super.validateFrom(item, targetRowType, scope);
     PlanningGuard.checkLimitsNow();
     if (item.getKind() == SqlKind.AS) {
@@ -150,11 +171,69 @@ final class QueryValidator extends SqlValidatorImpl {
     }
   }
 
+  /** Calcite shows a lateral query only the left input of its own join. */
+  private void exposePrecedingItems(SqlNode query) {
+    ListScope lateralScope = findLateralScope(query);
+    for (SqlValidatorNamespace item : precedingItems.reversed()) {
+      if (lateralScope.getChildren().stream().map(this::getAlias).noneMatch(getAlias(item)::equals)) {
+        lateralScope.addChild(item, getAlias(item), /* nullable= */ true);
+      }
+    }
+  }
+
+  /** Returns the scope between a lateral query and the queries that enclose its FROM clause. */
+  private ListScope findLateralScope(SqlNode query) {
+    return switch (query) {
+      case SqlSelect select ->
+          (ListScope) Objects.requireNonNull(getRawSelectScope(select)).getParent();
+      case SqlWith with ->
+          findLateralScope(((SqlWithItem) with.withList.getFirst()).query);
+      default -> findLateralScope(((SqlCall) query).operand(0));
+    };
+  }
+
+  /**
+   * Calcite checks the operands of a set operation against an enclosing GROUP BY, whose keys it
+   * then retains before {@link SelectResolver} has resolved them.
+   */
+  @Override
+  public void validateQuery(SqlNode query, SqlValidatorScope scope, RelDataType targetRowType) {
+    if (query.isA(SqlKind.SET_QUERY) && scopes.get(query) instanceof AggregatingSelectScope grouped) {
+      scopes.put(query, grouped.getParent());
+    }
+    super.validateQuery(query, scope, targetRowType);
+  }
+
+  @Override
+  protected void validateSelect(SqlSelect select, RelDataType targetRowType) {
+    List<SqlValidatorNamespace> enclosingItems = precedingItems;
+    if (!(select instanceof AliasedJoin)) {
+      precedingItems = new ArrayList<>();
+    }
+    super.validateSelect(select, targetRowType);
+    precedingItems = enclosingItems;
+  }
+
+  private void collectItems(SqlNode from, Collection<SqlValidatorNamespace> items) {
+    if (from instanceof SqlJoin join) {
+      collectItems(join.getLeft(), items);
+      collectItems(join.getRight(), items);
+    } else {
+      items.add(getItemNamespace(from));
+    }
+  }
+
   @Override
   protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
     SqlValidatorScope joinScope = getJoinScope(join);
     validateFrom(join.getLeft(), unknownType, joinScope);
+    int enclosingCount = precedingItems.size();
+    if (join.getRight() instanceof SqlJoin
+        || SqlUtil.stripAs(join.getRight()) instanceof AliasedJoin) {
+      collectItems(join.getLeft(), precedingItems);
+    }
     validateFrom(join.getRight(), unknownType, joinScope);
+    precedingItems.subList(enclosingCount, precedingItems.size()).clear();
     SqlNode condition = join.getCondition();
     if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
       condition = fromColumns.mergeColumns(join);
@@ -165,6 +244,12 @@ final class QueryValidator extends SqlValidatorImpl {
           new NameResolver(this, fromColumns, joinScope, Map.of()).resolveExpression(condition);
       earlierItems.forEach(hiddenItems::remove);
       SelectResolver.refuseAggregates(condition, "JOIN conditions");
+    }
+    if (join instanceof ExtendedJoin extended) {
+      condition = SyntaxNodes.createCall(extended.getJoinKind(), Objects.requireNonNull(condition));
+    }
+    if (!ExtendedJoin.hasRightColumns(join)) {
+      collectItems(join.getRight(), hiddenItems);
     }
     if (condition != null) {
       join.setOperand(1, SqlLiteral.createBoolean(false, SqlParserPos.ZERO));
@@ -188,7 +273,10 @@ final class QueryValidator extends SqlValidatorImpl {
     return List.of();
   }
 
-  /** Returns false for a FROM item that the join condition being resolved must not see. */
+  /**
+   * Returns false for a FROM item that the join condition being resolved must not see, and for the
+   * right input of a semi or anti join after its condition.
+   */
   boolean isVisible(SqlValidatorNamespace item) {
     return !hiddenItems.contains(item);
   }

@@ -47,6 +47,7 @@ final class SelectResolver {
   private final List<VisibleColumn> outputs = new ArrayList<>();
   private final List<SqlNode> groupKeys = new ArrayList<>();
   private final Set<Integer> keyOutputIndexes = new LinkedHashSet<>();
+  private final ConstantKeys constantKeys = new ConstantKeys();
   private boolean hasGroupingSets;
   private boolean hasSeparateKey;
 
@@ -137,7 +138,8 @@ final class SelectResolver {
         : result;
   }
 
-  private SqlNode substituteGroupKeys(SqlNode value) {
+  private SqlNode substituteGroupKeys(SqlNode expression) {
+    SqlNode value = constantKeys.substituteKeys(expression);
     return hasSeparateKey || (fromColumns.hasMergedColumns() && !groupKeys.isEmpty())
         ? KeyMatcher.substituteKeys(value, groupKeys)
         : value;
@@ -248,10 +250,24 @@ final class SelectResolver {
             ? nameResolver.resolveExpression(element)
             : resolveOutputOrExpression(element, "GROUP BY");
     if (hasGroupingSets) {
-      key = separateKey(key, isInputColumn ? -1 : findOutputIndex(element));
+      int outputIndex = isInputColumn ? -1 : findOutputIndex(element);
+      key = separateKey(markConstantKey(key, outputIndex), outputIndex);
     }
     groupKeys.add(key);
     return refuseAggregates(key, "GROUP BY");
+  }
+
+  /** Applies {@link ConstantKeys#markIfConstant} to a key and to the select item that it denotes. */
+  private SqlNode markConstantKey(SqlNode key, int outputIndex) {
+    SqlNode marked = constantKeys.markIfConstant(key);
+    int index =
+        outputIndex >= 0
+            ? outputIndex
+            : Iterables.indexOf(outputs, output -> KeyMatcher.isMatch(output.expression(), key));
+    if (marked != key && index >= 0) {
+      outputs.set(index, new VisibleColumn(outputs.get(index).name(), marked, Set.of()));
+    }
+    return marked;
   }
 
   /** Returns the index of the output that an ordinal or a name denotes, or -1. */
@@ -337,7 +353,7 @@ final class SelectResolver {
     if (output != null) {
       return output;
     }
-    SqlNode expression = nameResolver.resolveExpression(key);
+    SqlNode expression = constantKeys.findKey(nameResolver.resolveExpression(key));
     return select.isDistinct() || SyntaxNodes.mayBeVolatile(expression)
         ? findMatchingOutput(expression).orElse(expression)
         : expression;

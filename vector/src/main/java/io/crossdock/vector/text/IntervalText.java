@@ -133,7 +133,7 @@ final class IntervalText {
         }
         addField(sign + (hasHours ? parts[0] : "0"), "hour");
         addField(sign + minutes, "minute");
-        addField(sign + seconds, "second");
+        addField(sign + roundClockSeconds(seconds), "second");
         unit = "day";
       } else if (magnitude.contains("-")) {
         String[] parts = magnitude.split("-");
@@ -168,7 +168,7 @@ final class IntervalText {
     } else if (unit.getMicros() >= Dates.MICROS_PER_DAY) {
       addDays(value.multiply(BigDecimal.valueOf(unit.getMicros() / Dates.MICROS_PER_DAY)));
     } else if (unit.getMicros() > 0) {
-      micros = Math.addExact(micros, roundProduct(value, unit.getMicros()));
+      addMicros(value, unit.getMicros());
     } else {
       throw createSyntaxError();
     }
@@ -176,8 +176,25 @@ final class IntervalText {
 
   private void addDays(BigDecimal value) {
     days = Math.addExact(days, value.toBigInteger().longValueExact());
-    micros =
-        Math.addExact(micros, roundProduct(value.remainder(BigDecimal.ONE), Dates.MICROS_PER_DAY));
+    addMicros(value.remainder(BigDecimal.ONE), Dates.MICROS_PER_DAY);
+  }
+
+  /** As in PostgreSQL, the fraction is a double, and half a microsecond rounds toward zero. */
+  private void addMicros(BigDecimal value, long unitMicros) {
+    double fraction = value.remainder(BigDecimal.ONE).doubleValue() * (double) unitMicros;
+    long wholeMicros = Math.multiplyExact(value.toBigInteger().longValueExact(), unitMicros);
+    long fractionMicros = new BigDecimal(fraction).setScale(0, RoundingMode.HALF_DOWN).longValue();
+    micros = Math.addExact(micros, Math.addExact(wholeMicros, fractionMicros));
+  }
+
+  /** The seconds of {@code hh:mm:ss} round to the even microsecond instead. */
+  private static String roundClockSeconds(String seconds) {
+    BigDecimal value = new BigDecimal(seconds);
+    double fraction = value.remainder(BigDecimal.ONE).doubleValue() * Dates.MICROS_PER_SECOND;
+    return value
+        .setScale(0, RoundingMode.DOWN)
+        .add(BigDecimal.valueOf((long) Math.rint(fraction), 6))
+        .toPlainString();
   }
 
   private static long roundProduct(BigDecimal value, long factor) {

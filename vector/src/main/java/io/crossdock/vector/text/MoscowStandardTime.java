@@ -16,6 +16,8 @@ import java.util.TreeMap;
  * summer time.
  */
 final class MoscowStandardTime extends ZoneRulesProvider {
+  static final String ID = "MSK";
+
   private static final ZoneOffset USUAL_OFFSET = ZoneOffset.ofHours(3);
   private static final ZoneOffset INTERIM_OFFSET = ZoneOffset.ofHours(4);
   private static final List<ZoneOffsetTransition> TRANSITIONS =
@@ -29,7 +31,7 @@ final class MoscowStandardTime extends ZoneRulesProvider {
 
   @Override
   protected Set<String> provideZoneIds() {
-    return Set.of("MSK");
+    return Set.of(ID);
   }
 
   @Override

@@ -128,7 +128,7 @@ public final class TimeZones {
 
   /**
    * Returns the instant of a local time. A skipped time has the offset before the transition, and a
-   * repeated time the offset after it.
+   * repeated time the offset after it. The abbreviation MSK has that for both.
    */
   public static long toUtc(ZoneId zone, long localMicros) {
     ZoneOffset offset;
@@ -140,7 +140,7 @@ public final class TimeZones {
               Math.floorDiv(localMicros, Dates.MICROS_PER_SECOND), 0, ZoneOffset.UTC);
       ZoneOffsetTransition transition = zone.getRules().getTransition(local);
       offset =
-          transition != null && transition.isOverlap()
+          transition != null && (transition.isOverlap() || zone.getId().equals(MoscowStandardTime.ID))
               ? transition.getOffsetAfter()
               : zone.getRules().getOffset(local);
     }

@@ -1,20 +1,26 @@
 package io.crossdock.execution.aggregate.collecting;
 
+import io.crossdock.execution.aggregate.accumulator.AbstractAccumulator;
+import io.crossdock.execution.aggregate.accumulator.NonNullRows;
 import io.crossdock.plan.Expression;
+import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * {@code approx_percentile}: a histogram of the values truncated toward zero to 9 significant bits.
- * The result is within 0.4% of {@code percentile_disc}.
+ * {@code approx_percentile} with a bounded state, for streams and windows: one {@link
+ * ValueHistogram} per group. Other queries run {@code percentile_disc} instead.
  */
-public final class PercentileSketch extends SketchAccumulator {
-  private static final int DROPPED_BITS = 44;
-
+public final class PercentileSketch extends AbstractAccumulator {
   private final ScalarValue fraction;
+  private final List<ValueHistogram> histograms = new ArrayList<>();
+  private long retainedBytes;
 
   public PercentileSketch(Expression fractionArgument) {
     if (!(fractionArgument instanceof Expression.Literal literal)) {
@@ -25,42 +31,83 @@ public final class PercentileSketch extends SketchAccumulator {
   }
 
   @Override
-  void addValue(int groupId, FlatVector values, int row) {
-    updateCell(
-        groupId,
-        flipNegative((int) (Double.doubleToLongBits(values.getDouble(row) + 0.0) >> DROPPED_BITS)),
-        1);
-  }
-
-  /**
-   * Converts between the high bits of a double and a cell with the same order, in both directions.
-   */
-  private static int flipNegative(int bits) {
-    return bits < 0 ? bits ^ ((1 << (63 - DROPPED_BITS)) - 1) : bits;
+  public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
+    NonNullRows rows = argumentRows.load(groupIds, arguments.subList(0, 1), rowCount);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      ValueHistogram histogram = startChange(rows.getGroupIds()[row]);
+      histogram.addValue(rows.getColumn(0).getDouble(row));
+      retainedBytes += histogram.getRetainedBytes();
+    }
   }
 
   @Override
-  long combineNumbers(long number, long update) {
-    return number + update;
+  public void mergeStates(int[] groupIds, List<? extends ColumnVector> states, int rowCount) {
+    NonNullRows rows = stateRows.load(groupIds, states, rowCount);
+    ArrayVector arrays = (ArrayVector) rows.getColumn(0);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      ValueHistogram histogram = startChange(rows.getGroupIds()[row]);
+      histogram.mergeState(
+          (LongVector) arrays.getElements(), arrays.getStarts()[row], arrays.getLengths()[row]);
+      retainedBytes += histogram.getRetainedBytes();
+    }
   }
 
   @Override
-  void appendResult(long[] cells, FlatVector results) {
-    if (cells.length == 0 || !(fraction instanceof ScalarValue.DoubleValue(double value))) {
-      results.appendNull();
-      return;
+  public void readStates(int[] groupIds, int count, List<FlatVector> states) {
+    ArrayVector arrays = (ArrayVector) states.getFirst();
+    arrays.clear();
+    LongVector words = (LongVector) arrays.getElements();
+    for (int i = 0; i < count; i++) {
+      int start = words.getSize();
+      ValueHistogram histogram = startChange(groupIds[i]);
+      histogram.writeState(words);
+      retainedBytes += histogram.getRetainedBytes();
+      arrays.appendView(start, words.getSize() - start);
     }
-    long rowCount = Arrays.stream(cells).map(SketchAccumulator::getNumber).sum();
-    long rank =
-        Math.min(
-            rowCount,
-            (long) Math.ceil(CollectingFunctions.checkFraction(value) * (double) rowCount));
-    int index = 0;
-    for (; rank > getNumber(cells[index]); index++) {
-      rank -= getNumber(cells[index]);
+  }
+
+  @Override
+  public void readResults(int[] groupIds, int count, FlatVector results) {
+    results.clear();
+    for (int i = 0; i < count; i++) {
+      ValueHistogram histogram = startChange(groupIds[i]);
+      if (!histogram.isEmpty() && fraction instanceof ScalarValue.DoubleValue(double value)) {
+        ((DoubleVector) results)
+            .appendDouble(histogram.findPercentile(CollectingFunctions.checkFraction(value)));
+      } else {
+        results.appendNull();
+      }
+      retainedBytes += histogram.getRetainedBytes();
     }
-    ((DoubleVector) results)
-        .appendDouble(
-            Double.longBitsToDouble((long) flipNegative(getCell(cells[index])) << DROPPED_BITS));
+  }
+
+  /** Subtracts the size of the group's histogram, which the caller adds after its change. */
+  private ValueHistogram startChange(int groupId) {
+    ValueHistogram histogram = histograms.get(groupId);
+    retainedBytes -= histogram.getRetainedBytes();
+    return histogram;
+  }
+
+  @Override
+  protected void growArrays(int groupCapacity) {}
+
+  @Override
+  protected void initializeGroups(int start, int end) {
+    for (int groupId = start; groupId < end; groupId++) {
+      histograms.add(new ValueHistogram());
+      retainedBytes += histograms.getLast().getRetainedBytes();
+    }
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    histograms.clear();
+    retainedBytes = 0;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return retainedBytes;
   }
 }

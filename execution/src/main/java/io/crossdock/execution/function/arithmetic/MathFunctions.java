@@ -234,8 +234,8 @@ public final class MathFunctions {
   /** StrictMath gives the same bits on every worker, which a retry requires. */
   private static void defineTrigonometry(FunctionTable table) {
     table.define("pi", "The constant pi.").add("-> double", mapToDouble(_ -> Math.PI), INFALLIBLE);
-    defineUnary(table, "degrees", "Converts radians to degrees.", x -> x / (Math.PI / 180));
-    defineUnary(table, "radians", "Converts degrees to radians.", x -> x * (Math.PI / 180));
+    defineUnary(table, "degrees", "Converts radians to degrees.", x -> checkRange(x, x / (Math.PI / 180)));
+    defineUnary(table, "radians", "Converts degrees to radians.", x -> checkRange(x, x * (Math.PI / 180)));
     defineUnary(table, "sin", "Sine.", StrictMath::sin);
     defineUnary(table, "cos", "Cosine.", StrictMath::cos);
     defineUnary(table, "tan", "Tangent.", StrictMath::tan);
@@ -268,6 +268,14 @@ public final class MathFunctions {
               }
               return result;
             }));
+  }
+
+  /** Returns {@code product}, a multiple of {@code operand}, unless it has left the range. */
+  private static double checkRange(double operand, double product) {
+    if (Double.isFinite(operand) && operand != 0 && (product == 0 || Double.isInfinite(product))) {
+      throw NumericErrors.createRangeError(product == 0 ? "underflow" : "overflow");
+    }
+    return product;
   }
 
   private static KernelFactory mapDouble(DoubleUnaryOperator function) {

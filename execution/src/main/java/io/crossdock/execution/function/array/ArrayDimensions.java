@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.array;
 
+import java.util.stream.IntStream;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.Kernels;
@@ -28,6 +29,21 @@ public final class ArrayDimensions {
 
   public static boolean isMultidimensional(DataType type) {
     return type.kind() == TypeKind.ARRAY && type.getElementType().kind() == TypeKind.ARRAY;
+  }
+
+  /** Returns {@code target} with the dimensions of {@code source}, which a cast keeps. */
+  public static DataType addDimensions(DataType target, DataType source) {
+    return isMultidimensional(source) && target.kind() == TypeKind.ARRAY && !isMultidimensional(target)
+        ? DataType.ofArray(addDimensions(target, source.getElementType()))
+        : target;
+  }
+
+  /** Returns true if a conversion would make elements of inner arrays, at any depth. */
+  public static boolean losesDimensions(DataType source, DataType target) {
+    return !addDimensions(target, source).equals(target)
+        || IntStream.range(0, Math.min(source.fields().size(), target.fields().size()))
+            .anyMatch(
+                i -> losesDimensions(source.fields().get(i).type(), target.fields().get(i).type()));
   }
 
   static void defineFunctions(FunctionTable table) {

@@ -73,9 +73,15 @@ public final class ArrayFunctions {
             INFALLIBLE);
     table
         .define(
-            "subscript, element_at",
-            "`array[index]` or `map[key]`; NULL if there is no such element.")
-        .add("anyarray, bigint -> anyelement", _ -> ArrayFunctions::readElements, INFALLIBLE)
+"subscript", "`array[index]` or `map[key]`; NULL if there is no such element.")
+        .add("anyarray, bigint -> anyelement", _ -> createElementKernel(false), INFALLIBLE)
+        .add(
+            "anymap, any -> any",
+            (types, _) -> getEntryType(types, 1),
+            ArrayFunctions::createMapLookupKernel);
+    table
+        .define("element_at", "Like `subscript`, but a negative index counts from the end.")
+        .add("anyarray, bigint -> anyelement", _ -> createElementKernel(true), INFALLIBLE)
         .add(
             "anymap, any -> any",
             (types, _) -> getEntryType(types, 1),
@@ -251,16 +257,21 @@ public final class ArrayFunctions {
     result.resize(rowCount);
   }
 
-  private static void readElements(FlatVector[] arguments, int rowCount, FlatVector result) {
-    ArrayVector arrays = (ArrayVector) arguments[0];
-    for (int i = 0; i < rowCount; i++) {
-      long index = arguments[1].getLong(i);
-      if (index < 1 || index > arrays.getLengths()[i]) {
-        result.appendNull();
-      } else {
-        result.appendRow(arrays.getElements(), arrays.getStarts()[i] + (int) index - 1);
+  private static Kernel createElementKernel(boolean countsFromEnd) {
+    return (arguments, rowCount, result) -> {
+      ArrayVector arrays = (ArrayVector) arguments[0];
+      for (int i = 0; i < rowCount; i++) {
+        long index = arguments[1].getLong(i);
+        if (countsFromEnd && index < 0) {
+          index += arrays.getLengths()[i] + 1;
+        }
+        if (index < 1 || index > arrays.getLengths()[i]) {
+          result.appendNull();
+        } else {
+          result.appendRow(arrays.getElements(), arrays.getStarts()[i] + (int) index - 1);
+        }
       }
-    }
+    };
   }
 
   private static DataType getEntryType(List<DataType> types, int fieldIndex) {

@@ -35,6 +35,8 @@ import java.util.List;
 
 /** Functions that construct and convert dates, times and intervals. */
 public final class DateTimeFunctions {
+  private static final long SECONDS_BEFORE_2000 = 946_684_800;
+
   private DateTimeFunctions() {}
 
   public static void defineFunctions(FunctionTable table) {
@@ -122,7 +124,7 @@ public final class DateTimeFunctions {
         .define("to_timestamp", "Converts seconds since 1970-01-01 UTC.")
         .add(
             "double -> timestamptz",
-            mapToInteger(row -> Dates.checkTimestamp(toMicros(row.getDouble(0)))));
+            mapToInteger(row -> convertEpochSeconds(row.getDouble(0))));
     table
         .define("make_date", "From year, month and day.")
         .add("bigint, bigint, bigint -> date", mapToInteger(DateTimeFunctions::makeDate));
@@ -171,13 +173,17 @@ public final class DateTimeFunctions {
     return TimeZones.toLocal(row.getZone(), row.getSite().context().nowMicros());
   }
 
+  /** PostgreSQL rounds the seconds since 2000-01-01. */
+  private static long convertEpochSeconds(double seconds) {
+    return Dates.checkTimestamp(
+        toMicros(seconds - SECONDS_BEFORE_2000) + SECONDS_BEFORE_2000 * MICROS_PER_SECOND);
+  }
+
   private static long toMicros(double seconds) {
     if (!(Math.abs(seconds) < 9.2e12)) {
       throw Dates.createOutOfRange("timestamp");
     }
-    double whole = Math.floor(seconds);
-    return ((long) whole) * MICROS_PER_SECOND
-        + (long) Math.rint((seconds - whole) * MICROS_PER_SECOND);
+    return (long) Math.rint(seconds * MICROS_PER_SECOND);
   }
 
   private static Kernel createZoneKernel(CallSite site, boolean toLocal) {

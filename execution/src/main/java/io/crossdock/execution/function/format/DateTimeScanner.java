@@ -99,7 +99,7 @@ final class DateTimeScanner {
             && getField("TZH", 0) < 16
             && getField("TZM", 0) < 60);
     ZoneId zone =
-        fields.containsKey("TZH")
+        fields.containsKey("TZH") || fields.containsKey("TZM")
             ? ZoneOffset.ofTotalSeconds(
                 (int) (getField("sign", 1) * (getField("TZH", 0) * 3600 + getField("TZM", 0) * 60)))
             : sessionZone;

@@ -68,6 +68,9 @@ final class JsonPathContext {
 
   /** In lax mode, an error after the first item is ignored. */
   boolean hasItem(Path path, JsonValue current) {
+    if (isLax && path instanceof JsonPathOperations.Signed signed) {
+      return signed.hasNumber(this, current);
+    }
     boolean[] isFound = {false};
     try {
       path.emitItems(this, current, _ -> isFound[0] = true);

@@ -62,6 +62,24 @@ final class JsonPathOperations {
   /** The subscripts {@code first to last}, or {@code first} alone if {@code last} is null. */
   record Range(Path first, @Nullable Path last) {}
 
+  /** A unary plus or minus, which applies to each item of {@code operand}. */
+  record Signed(Path operand, boolean isNegated) implements Path {
+    @Override
+    public void emitItems(JsonPathContext context, JsonValue current, Consumer<JsonValue> output) {
+      for (JsonValue item : context.collectUnwrapped(operand, current)) {
+        context.countStep();
+        BigDecimal value = getSingleNumber(List.of(item), SqlState.JSON_NUMBER_NOT_FOUND);
+        output.accept(createNumber(isNegated ? value.negate() : value));
+      }
+    }
+
+    /** A test for existence in lax mode skips the items that are not numbers. */
+    boolean hasNumber(JsonPathContext context, JsonValue current) {
+      return context.collectUnwrapped(operand, current).stream()
+          .anyMatch(JsonPathOperations::isNumber);
+    }
+  }
+
   private JsonPathOperations() {}
 
   static Path chainAccessor(Path input, Accessor accessor) {

@@ -151,10 +151,7 @@ final class JsonPathParser {
   private Path parseSigned() {
     boolean isNegated = acceptToken("-");
     if (isNegated || acceptToken("+")) {
-      return chainAccessor(
-          parseSigned(),
-          JsonPathOperations.mapNumbers(
-              value -> isNegated ? value.negate() : value, SqlState.JSON_NUMBER_NOT_FOUND));
+      return new JsonPathOperations.Signed(parseSigned(), isNegated);
     }
     Path result = parsePrimary();
     while (true) {

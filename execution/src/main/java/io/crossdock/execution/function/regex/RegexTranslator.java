@@ -28,6 +28,11 @@ public final class RegexTranslator {
   private static final int MAX_EXPANDED_SIZE = 20_000;
   private static final int MAX_GROUP_DEPTH = 100;
   private static final Pattern QUANTIFIED_GROUP = Pattern.compile("\\)[*+?{]");
+
+  /** The JDK leaves such a group unmatched, whereas PostgreSQL captures the empty string. */
+  private static final Pattern REPEATED_EMPTY_GROUP =
+      Pattern.compile("(?:^|[^\\\\\\[])\\((?:[$^]|\\\\[AZmMyY])*\\)+(?:\\*|\\{0?,)");
+
   private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("\\(\\?([bceimnpqstwx]+)\\)");
 
   /** Escapes, group options and characters that a {@link RegexProgram} does not handle. */
@@ -108,6 +113,10 @@ public final class RegexTranslator {
     }
     RegexTranslator translator = new RegexTranslator(pattern, false, flags);
     translator.translatePattern();
+    if (translator.hasBackReference && REPEATED_EMPTY_GROUP.matcher(pattern).find()) {
+      throw QueryException.createUnsupported(
+          "a back reference beside a repeated group that matches no character");
+    }
     try {
       // The engines select PostgreSQL's match and groups for any other pattern.
       boolean needsPreferences =

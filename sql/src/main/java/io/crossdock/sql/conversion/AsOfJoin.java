@@ -1,0 +1,143 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Comparison;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.WindowCall;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans {@code ASOF JOIN} as a range join. A window function gives each right row the next time of
+ * its key, and the row matches the left times between the two.
+ */
+final class AsOfJoin {
+  private final QueryContext context;
+  private final PlanNode left;
+  private final PlanNode right;
+  private final List<Comparison> equalities = new ArrayList<>();
+  private final List<Comparison> inequalities = new ArrayList<>();
+  private final List<Expression> rightConjuncts = new ArrayList<>();
+  private final List<Expression> joinConjuncts = new ArrayList<>();
+
+  AsOfJoin(QueryContext context, PlanNode left, PlanNode right) {
+    this.context = context;
+    this.left = left;
+    this.right = right;
+  }
+
+  /** {@code type} is INNER or LEFT. */
+  PlanNode createJoin(JoinType type, List<Expression> conjuncts) {
+    conjuncts.forEach(this::classifyConjunct);
+    if (inequalities.size() != 1) {
+      throw createUnsupportedCondition();
+    }
+    PlanBuilder builder = new PlanBuilder(context, LogicalNodes.addFilter(right, rightConjuncts));
+    List<Column> keys = new ArrayList<>();
+    for (Comparison equality : equalities) {
+      keys.add(builder.computeColumn(equality.right()));
+      joinConjuncts.add(new Comparison(equality.operator(), equality.left(), keys.getLast()));
+    }
+    ComparisonOperator operator = inequalities.getFirst().operator();
+    Expression leftTime = inequalities.getFirst().left();
+    Column rightTime = builder.computeColumn(inequalities.getFirst().right());
+    Column nextTime = context.copyColumn(rightTime);
+    boolean isAscending = operator.matchesOrder(1);
+    builder.addWindowCall(
+        keys.stream().distinct().toList(),
+        List.of(new SortKey(rightTime, isAscending, false)),
+        new WindowCall(
+            nextTime, "lead", List.of(rightTime), null, false, LogicalNodes.DEFAULT_FRAME));
+    PlanNode ranges = builder.getNode();
+    joinConjuncts.add(new Comparison(operator, leftTime, rightTime));
+    Literal extreme = findExtreme(rightTime.type(), isAscending);
+    if (extreme != null) {
+      // The next condition implies this one, but a join indexes no inequality under OR.
+      Column end = context.copyColumn(rightTime);
+      ranges =
+          LogicalNodes.appendColumn(
+              ranges, end, new Expression.Coalesce(List.of(nextTime, extreme)));
+      joinConjuncts.add(
+          new Comparison(
+              isAscending ? ComparisonOperator.LESS_OR_EQUAL : ComparisonOperator.GREATER_OR_EQUAL,
+              leftTime,
+              end));
+    }
+    joinConjuncts.add(
+        new Expression.Or(
+            List.of(
+                new Expression.IsNull(nextTime),
+                new Expression.Not(new Comparison(operator, leftTime, nextTime)))));
+    return context.decorrelator.createJoin(type, left, ranges, joinConjuncts, null);
+  }
+
+  private void classifyConjunct(Expression conjunct) {
+    if (!FunctionRegistry.isDeterministic(conjunct)) {
+      throw createUnsupportedCondition();
+    } else if (!readsInput(conjunct, right)) {
+      joinConjuncts.add(conjunct);
+    } else if (!readsInput(conjunct, left)) {
+      rightConjuncts.add(conjunct);
+    } else if (conjunct instanceof Comparison written
+        && written.operator() != ComparisonOperator.NOT_EQUAL) {
+      Comparison comparison =
+          readsInput(written.left(), left)
+              ? written
+              : new Comparison(written.operator().swapOperands(), written.right(), written.left());
+      if (readsInput(comparison.left(), right) || readsInput(comparison.right(), left)) {
+        throw createUnsupportedCondition();
+      }
+      boolean isEquality =
+          comparison.operator() == ComparisonOperator.EQUAL
+              || comparison.operator() == ComparisonOperator.NOT_DISTINCT;
+      (isEquality ? equalities : inequalities).add(comparison);
+    } else {
+      throw createUnsupportedCondition();
+    }
+  }
+
+  private static boolean readsInput(Expression expression, PlanNode input) {
+    return !Collections.disjoint(Expressions.findColumns(expression), input.getOutputColumns());
+  }
+
+  /** Returns a bound of all values of {@code type}, or null if there is none. */
+  private static @Nullable Literal findExtreme(DataType type, boolean isMaximum) {
+    return switch (type.kind()) {
+      case SMALLINT -> Literal.ofLong(type, isMaximum ? Short.MAX_VALUE : Short.MIN_VALUE);
+      case INTEGER, DATE -> Literal.ofLong(type, isMaximum ? Integer.MAX_VALUE : Integer.MIN_VALUE);
+      case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          Literal.ofLong(type, isMaximum ? Long.MAX_VALUE : Long.MIN_VALUE);
+      case REAL, DOUBLE ->
+          new Literal(
+              type, new ScalarValue.DoubleValue(isMaximum ? Double.NaN : Double.NEGATIVE_INFINITY));
+      case NUMERIC -> {
+        if (type.isUnconstrainedNumeric()) {
+          yield null;
+        }
+        BigDecimal maximum =
+            BigDecimal.TEN.pow(type.precision()).subtract(BigDecimal.ONE).movePointLeft(type.scale());
+        yield new Literal(type, ScalarValue.ofNumeric(type, isMaximum ? maximum : maximum.negate()));
+      }
+      default -> null;
+    };
+  }
+
+  static QueryException createUnsupportedCondition() {
+    return QueryException.createUnsupported(
+        "an ASOF JOIN whose inputs are not compared by equalities and exactly one inequality, or whose condition has a subquery or a volatile function");
+  }
+}
