@@ -27,6 +27,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The local cluster launcher](local-cluster.md)
 - [What the fixes after `5caccb41` cost](cost-of-fixes-after-5caccb41.md)
 - [Where the main job's time goes](time-breakdown.md)
+- [The trial on 8 separate workers](trial-runs.md)
 
 ## Masters and transactions
 
@@ -77,6 +78,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Queries on live data](live-queries.md)
 - [A join of ten times the memory beside the views](spilling-join.md)
 - [The workers' disks as one cache](cluster-cache.md)
+- [One logged placement map](placement-map.md)
+- [A shard store that only replicas write](shard-store.md)
 - [Joins and aggregations without a shuffle in each execution](partition-cache.md)
 - [Derived data](derived-data.md)
 - [An independent test of derived data and batch features](batch-feature-test.md)
@@ -117,6 +120,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Group commit of small inserts](group-commit.md)
 - [Fewer bytes in large writes](table-write-bytes.md)
 - [UPDATE, DELETE and MERGE](row-changes.md)
+- [Row changes with deletion vectors](merge-on-read.md)
 - [Retained snapshots, column changes and conflicts of rewrites](table-history.md)
 - [Metadata of tables with 250,000 files](large-tables.md)
 - [Readers outside the cluster](external-readers.md)

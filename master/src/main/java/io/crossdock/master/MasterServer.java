@@ -46,6 +46,7 @@ import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
+import io.crossdock.protocol.placement.ShardReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
@@ -65,9 +66,12 @@ import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.scheduler.membership.WorkerClockQuorum;
 import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.membership.WorkerVerifier;
+import io.crossdock.scheduler.placement.PlacementManager;
+import io.crossdock.scheduler.placement.ShardTable;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.scheduler.stage.RecentQueries;
 import io.crossdock.scheduler.stage.StageSummary;
+import io.crossdock.scheduler.stage.StageWorkerRow;
 import io.crossdock.scheduler.stage.WorkerWarmer;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.storage.BlobStore;
@@ -212,6 +216,16 @@ public final class MasterServer implements AutoCloseable {
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);
 
+    PlacementManager placement =
+        new PlacementManager(log, Ticker.systemTicker(), scheduler::setPlacementMap);
+    workers.addListener(placement);
+    transport.registerHandler(
+        ShardReport.class,
+        (report, origin) ->
+            workers
+                .findWorker(origin.getConnection())
+                .ifPresent(worker -> placement.handleReport(worker, report)));
+
     SnapshotExpirer expirer = new SnapshotExpirer(context);
     RecentQueries recentQueries = new RecentQueries();
     workerWarmer = new WorkerWarmer(scheduler, recentQueries, context.ownership()::generateJobId);
@@ -271,6 +285,7 @@ public final class MasterServer implements AutoCloseable {
     sessionFactory =
         new MasterSessionFactory(services, this::waitForLeader, options.ldapDirectory());
 
+    systemCatalog.addTable(ShardTable.createTable(placement::getMap, workers));
     new NodeVersions(context, masters).addTo(systemCatalog);
     new ClusterTables(config, log, masters, workers).addTo(systemCatalog);
     systemCatalog.addTable(
@@ -289,6 +304,12 @@ public final class MasterServer implements AutoCloseable {
     systemCatalog.addTable(
         new SystemTable<>(
             "finished_stages", StageSummary.class, true, scheduler.getStageHistory()::listStages));
+    systemCatalog.addTable(
+        new SystemTable<>(
+            "stage_workers",
+            StageWorkerRow.class,
+            true,
+            scheduler.getStageHistory()::listWorkerRows));
     systemCatalog.addTable(
         new SystemTable<>(
             "resource_groups",
@@ -329,6 +350,7 @@ public final class MasterServer implements AutoCloseable {
             overload,
             expirer,
             clockQuorum,
+            placement,
             compactor,
             collector,
             leases,
@@ -357,6 +379,7 @@ public final class MasterServer implements AutoCloseable {
                 () -> getLiveWorkerCount() == 0 ? masters.listPeersWithWorkers() : List.of());
             collector.start(warehouse.getLease());
             clockQuorum.start();
+            placement.start();
             expirer.start();
             history.start();
             interruptedJobs.start();

@@ -6,7 +6,6 @@ import static io.crossdock.execution.function.kernel.Kernels.getLongs;
 import static io.crossdock.execution.function.kernel.Kernels.mapRows;
 import static io.crossdock.execution.function.kernel.Kernels.mapToDouble;
 import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
-import static io.crossdock.execution.function.kernel.Kernels.resetDoubles;
 import static io.crossdock.execution.function.kernel.Kernels.resetInts;
 import static io.crossdock.execution.function.kernel.Kernels.resetLongs;
 import static io.crossdock.execution.function.kernel.Trait.DENSE;
@@ -33,9 +32,7 @@ import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
-import io.crossdock.vector.LongVector;
 import io.crossdock.vector.NarrowDecimals;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
@@ -171,7 +168,8 @@ public final class Casts {
     }
     return switch (to.kind()) {
       case BOOLEAN -> mapRows(row -> row.getLong(0) != 0);
-      case SMALLINT, INTEGER, BIGINT -> mapToInteger(row -> row.getBoolean(0) ? 1 : 0);
+      case SMALLINT, INTEGER -> _ -> NumberCasts::convertBoolean;
+      case BIGINT -> mapToInteger(row -> row.getBoolean(0) ? 1 : 0);
       case DATE ->
           from.kind() == TypeKind.TIMESTAMP
               ? _ -> Casts::truncateToDate
@@ -218,8 +216,11 @@ public final class Casts {
         case DOUBLE -> copyFirstArgument();
         case REAL -> mapToDouble(row -> narrowToReal(row.getDouble(0)));
         case NUMERIC -> _ -> Casts::convertFloatingPointToNumeric;
-        default -> mapToInteger(row -> roundToLong(row.getDouble(0), to));
+        default -> _ -> NumberCasts.createRoundingKernel();
       };
+    }
+    if (from.isInteger() && to.getPhysicalType() == PhysicalType.INT) {
+      return _ -> NumberCasts::convertInteger;
     }
     if (to.isUnconstrainedNumeric()) {
       return _ -> {
@@ -234,7 +235,7 @@ public final class Casts {
       };
     }
     return switch (to.kind()) {
-      case DOUBLE -> _ -> Casts::convertToDouble;
+      case DOUBLE -> _ -> NumberCasts::convertToDouble;
       case REAL -> mapToDouble(row -> row.getDecimal(0).floatValue());
       default ->
           _ ->
@@ -244,28 +245,6 @@ public final class Casts {
                   ? Casts::widenToLong
                   : Casts::rescaleExact;
     };
-  }
-
-  private static void convertToDouble(FlatVector[] arguments, int rowCount, FlatVector result) {
-    double[] output = resetDoubles(result, rowCount);
-    if (arguments[0] instanceof IntVector ints) {
-      int[] input = ints.getValues();
-      for (int i = 0; i < rowCount; i++) {
-        output[i] = input[i];
-      }
-      return;
-    }
-    if (arguments[0] instanceof LongVector longs) {
-      long[] input = longs.getValues();
-      int scale = longs.getType().scale();
-      for (int i = 0; i < rowCount; i++) {
-        output[i] = Decimals.toDouble(input[i] >> 63, input[i], scale);
-      }
-      return;
-    }
-    for (int i = 0; i < rowCount; i++) {
-      output[i] = Decimals.toDouble(arguments[0], i);
-    }
   }
 
   private static void convertFloatingPointToNumeric(
@@ -310,7 +289,7 @@ public final class Casts {
 
   /** Converts between integer and NUMERIC types, with rounding and a range check. */
   public static void rescaleExact(FlatVector[] arguments, int rowCount, FlatVector result) {
-    if (result instanceof Int128Vector wide && tryWidenSmallValues(arguments[0], rowCount, wide)) {
+    if (NumberCasts.tryRescale(arguments[0], rowCount, result)) {
       return;
     }
     DataType type = result.getType();
@@ -354,45 +333,12 @@ public final class Casts {
     }
   }
 
-  /** Returns false, and leaves {@code result} empty, unless all results have 18 digits or fewer. */
-  private static boolean tryWidenSmallValues(FlatVector input, int rowCount, Int128Vector result) {
-    int shift = result.getType().scale() - input.getType().scale();
-    long[] values =
-        switch (input) {
-          case LongVector longs -> longs.getValues();
-          case Int128Vector wide when wide.fitsLongs(rowCount) -> wide.getLows();
-          default -> null;
-        };
-    if (values == null
-        || shift < 0
-        || shift > DataType.MAX_LONG_PRECISION
-        || Decimals.computeMagnitudeBound(values, rowCount)
-            >= (double) Decimals.getPowerOfTen(DataType.MAX_LONG_PRECISION - shift)) {
-      return false;
-    }
-    long factor = Decimals.getPowerOfTen(shift);
-    result.reset(rowCount);
-    long[] lows = result.getLows();
-    for (int i = 0; i < rowCount; i++) {
-      lows[i] = values[i] * factor;
-    }
-    result.extendSigns();
-    return true;
-  }
-
   private static double narrowToReal(double value) {
     float narrowed = (float) value;
     if (Double.isFinite(value) && value != 0 && (narrowed == 0 || Float.isInfinite(narrowed))) {
       throw NumericErrors.createRangeError(narrowed == 0 ? "underflow" : "overflow");
     }
     return narrowed;
-  }
-
-  private static long roundToLong(double value, DataType type) {
-    if (!(value >= -0x1p63 && value < 0x1p63)) {
-      throw Decimals.createOverflow(type);
-    }
-    return (long) Math.rint(value);
   }
 
   /** Keeps the 15 or 6 significant digits that PostgreSQL keeps. */
