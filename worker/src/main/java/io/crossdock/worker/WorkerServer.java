@@ -24,6 +24,7 @@ import io.crossdock.protocol.MasterMessage.StartTasks;
 import io.crossdock.protocol.MasterMessage.WorkerDisplaced;
 import io.crossdock.protocol.MasterMessage.WorkerList;
 import io.crossdock.protocol.MasterMessage.WorkerListChange;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage;
@@ -308,6 +309,10 @@ public final class WorkerServer implements AutoCloseable {
       case StartStage stage -> tasks.startStage(stage, master);
       case MasterMessage.AddCommits commits -> tasks.addCommits(commits);
       case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
+      case MasterMessage.GrantShards(AttemptId attempt, ShardGrant grant) ->
+          tasks.addGrant(attempt, grant);
+      case MasterMessage.UpdateSplitCache update -> tasks.updateSplitCache(update, master);
+      case MasterMessage.AttachSplits splits -> tasks.attachSplits(splits, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);
       case FinishStage(String jobId, long epoch, int stageId) ->
           tasks.finishStage(jobId, epoch, stageId);

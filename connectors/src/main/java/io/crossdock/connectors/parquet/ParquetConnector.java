@@ -24,6 +24,7 @@ import io.crossdock.vector.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -131,7 +132,8 @@ public final class ParquetConnector implements Connector {
   public @Nullable SourceOperator tryReuseAggregates(
       PlanNode.Aggregate node,
       Map<Integer, List<Split>> replicatedSplits,
-      Function<PlanNode.TableScan, MorselSource> morselFactory,
+      BiFunction<PlanNode.TableScan, Function<MorselSource, SourceOperator>, SourceOperator>
+          morselScanner,
       FragmentFactory fragmentFactory,
       OperatorContext context) {
     EvaluationContext evaluation = context.getEvaluationContext();
@@ -151,14 +153,17 @@ public final class ParquetConnector implements Connector {
               fragment, fragment.findFixedConjuncts(), context.getJobId());
       isWorthwhile |= template.isRepeatedBy(context.getJobId()) && !template.hasManyGroups();
       sources.add(() ->
-          new AggregateReuseSource(
-              fragment,
-              template,
-              morselFactory.apply(fragment.scan()),
-              fragmentFactory,
-              aggregateCache,
-              new ConjunctProver(fragment, cache),
-              context));
+          morselScanner.apply(
+              fragment.scan(),
+              morsels ->
+                  new AggregateReuseSource(
+                      fragment,
+                      template,
+                      morsels,
+                      fragmentFactory,
+                      aggregateCache,
+                      new ConjunctProver(fragment, cache),
+                      context)));
     }
     return isWorthwhile ? SequentialSource.concatenate(sources) : null;
   }

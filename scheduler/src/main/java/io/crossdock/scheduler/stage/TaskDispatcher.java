@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,14 +26,15 @@ final class TaskDispatcher {
   static final int NO_DRIVER_LIMIT = Integer.MAX_VALUE;
 
   private static final Comparator<WorkerSlots> BY_LOAD =
-      Comparator.comparingDouble(WorkerSlots::getLoad)
+      Comparator.<WorkerSlots, Boolean>comparing(worker -> worker.getSpeed().isSlow())
+          .thenComparingDouble(WorkerSlots::getLoad)
           .thenComparingLong(WorkerSlots::getStartedTaskCount);
 
   private final JobSpec job;
   private final JobWorkers workers;
   private final List<StageRun> stages;
   private final ResultDelivery result;
-  private final Map<WorkerSlots, List<TaskAssignment>> unsentTasks = new LinkedHashMap<>();
+  private final Map<WorkerSlots, List<Task.Attempt>> unsentTasks = new LinkedHashMap<>();
   private List<StageRun> readyStages = List.of();
 
   /** During a dispatch, the stages whose drivers can take the slots of another stage. */
@@ -72,7 +74,8 @@ final class TaskDispatcher {
     needsDispatch |= hasDeferredReruns;
     hasDeferredReruns = false;
     for (StageRun stage : readyStages) {
-      needsDispatch |= stage.getPendingTasks().handleTick();
+      // The choice of a shard's worker changes with the workers' health and progress.
+      needsDispatch |= stage.getPendingTasks().handleTick() || stage.hasUnclaimedShards();
     }
   }
 
@@ -100,6 +103,11 @@ final class TaskDispatcher {
     stages.stream().filter(stage -> stage.countDrivers() > 0).forEach(this::addIfCompeting);
     needsDispatch = false;
     List<WorkerSlots> freedWorkers = workers.takeFreedWorkers();
+    for (StageRun stage : stages) {
+      if (triesAllWorkers && stage.claims != null && stage.isNeeded) {
+        stage.claims.updateWorkers();
+      }
+    }
     spreadTasks(ready, triesAllWorkers ? workers.getLiveWorkers() : freedWorkers);
     for (StageRun stage : stages) {
       if (stage.isNeeded && !stage.hasCompleteInputs() && allowsEarlyStart(stage)) {
@@ -134,8 +142,13 @@ final class TaskDispatcher {
       }
     }
     // Consecutive messages to a worker usually share a packet.
-    unsentTasks.forEach((worker, tasks) -> {
-      tasks.forEach(task -> stages.get(task.attempt().stageId()).deployment.deployOn(worker));
+    unsentTasks.forEach((worker, attempts) -> {
+      List<TaskAssignment> tasks = new ArrayList<>();
+      for (Task.Attempt attempt : attempts) {
+        StageRun stage = stages.get(attempt.id().stageId());
+        stage.deployment.deployOn(worker);
+        tasks.add(stage.createAssignment(attempt));
+      }
       worker.sendMessage(new MasterMessage.StartTasks(tasks));
     });
     unsentTasks.clear();
@@ -143,17 +156,15 @@ final class TaskDispatcher {
 
   /** With {@code preferredOnly}, it leaves the tasks that do not prefer {@code worker}. */
   private boolean tryStartTask(List<StageRun> runnable, WorkerSlots worker, boolean preferredOnly) {
+    if (!worker.isAvailable()) {
+      return false;
+    }
     for (StageRun stage : runnable) {
-      boolean isAvailable =
-          (preferredOnly && stage.copyInputs != null)
-              ? worker.isAvailableForBucketTasks()
-              : worker.isAvailable();
-      if (!isAvailable) {
-        continue;
-      }
+
       boolean hasCandidate =
           preferredOnly
               ? stage.getPendingTasks().countPreferred(worker.getWorker().name()) > 0
+                  || stage.hasUnclaimedShards()
               : stage.hasUnstartedTasks();
       Task task =
           hasCandidate && hasFreeSlot(stage, worker)
@@ -166,8 +177,9 @@ final class TaskDispatcher {
                 countAllowedDrivers(),
                 1,
                 Math.min(task.input.driverCount(), worker.getWorker().coreCount()));
-        TaskAssignment assignment = stage.startAttempt(task, worker, driverCount);
-        unsentTasks.computeIfAbsent(worker, _ -> new ArrayList<>()).add(assignment);
+        unsentTasks
+            .computeIfAbsent(worker, _ -> new ArrayList<>())
+            .add(stage.startAttempt(task, worker, driverCount));
         return true;
       }
     }
@@ -219,15 +231,15 @@ final class TaskDispatcher {
             : isEarly
                 ? pending.pollWithoutPreference(endIndex, isEligible)
                 : pending.pollAny(endIndex, isEligible);
-    if (task != null
-        && task.attemptCount > 0
-        && !workers.allowsRerun()
-        && countActiveDrivers() > 0) {
-      pending.addTask(task);
+    StageClaims claims = task == null && stage.hasUnclaimedShards() ? stage.claims : null;
+    boolean isRerun =
+        task != null ? task.attemptCount > 0 : claims != null && claims.isRecovering();
+    if (isRerun && !workers.allowsRerun() && countActiveDrivers() > 0) {
+      Optional.ofNullable(task).ifPresent(pending::addTask);
       hasDeferredReruns = true;
       return null;
     }
-    return task;
+    return claims == null ? task : claims.tryOpenTask(worker, preferredOnly, endIndex);
   }
 
   private int countAllowedDrivers() {

@@ -2,6 +2,7 @@ package io.crossdock.streaming.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -10,7 +11,7 @@ import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.FileSplit;
-import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.MessageBatch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -18,11 +19,12 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.VersionRange;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /**
- * Schedules the publication of the committed messages of a job's Kafka sinks in one epoch. A sink
+ * Schedules the publication of the committed messages of the Kafka sinks of one deployment. A sink
  * has one publication at a time. No checkpoint waits for it, and one that fails is repeated on the
  * next worker. Not thread-safe.
  */
@@ -50,7 +52,7 @@ final class Publications {
   private final Map<String, Sink> sinks = new TreeMap<>();
 
   /**
-   * {@code outputs} are all those of the job, because a paused sink publishes what it has
+   * {@code outputs} are all members of the deployment, because a paused sink publishes what it has
    * committed.
    */
   Publications(MetadataSnapshot snapshot, List<StreamOutput> outputs) {
@@ -71,14 +73,14 @@ final class Publications {
     return sinks.isEmpty();
   }
 
-  /** Returns true if {@code output} only publishes in this epoch. */
+  /** Returns true if {@code output} only publishes in this deployment. */
   boolean isSuspended(StreamOutput output) {
     Sink sink = sinks.get(output.getId());
     return sink != null && sink.isSuspended;
   }
 
   /** Returns true if a sink must be suspended, or a suspended one has nothing left to publish. */
-  boolean needsNewEpoch(MetadataSnapshot snapshot) {
+  boolean needsRestart(MetadataSnapshot snapshot) {
     return sinks.values().stream()
         .anyMatch(sink -> {
           int batchCount = Outbox.listBatches(snapshot, sink.spec.outputId()).size();
@@ -87,30 +89,34 @@ final class Publications {
   }
 
   /** Adds the messages of {@code checkpoint} to the log, and removes the published ones. */
-  void writeBatches(MetadataTransaction transaction, PendingCheckpoint checkpoint) {
-    sinks.forEach((outputId, sink) -> {
-      Outbox.removeBatches(transaction, outputId, sink.publishedId);
-      List<FileSplit> files =
-          checkpoint.getAppends().stream()
-              .filter(appended -> appended.outputId().equals(outputId))
-              .flatMap(appended -> appended.dataFiles().stream())
-              .map(file -> FileSplit.ofFile(file.path(), file.sizeBytes(), file.rowCount(), null))
-              .toList();
-      if (!files.isEmpty()) {
-        Outbox.addBatch(
-            transaction,
-            outputId,
-            new MessageBatch(
-                checkpoint.getId(),
-                files,
-                ClusterVersion.getVersion(transaction.getSnapshot()) >= VersionRange.VERSION_5));
-      }
-    });
+  void writeBatches(
+      MetadataTransaction transaction, PendingCheckpoint checkpoint, Set<String> staleIds) {
+    Maps.filterKeys(sinks, outputId -> !staleIds.contains(outputId))
+        .forEach((outputId, sink) -> {
+          Outbox.removeBatches(transaction, outputId, sink.publishedId);
+          List<FileSplit> files =
+              checkpoint.getAppends().stream()
+                  .filter(appended -> appended.outputId().equals(outputId))
+                  .flatMap(appended -> appended.dataFiles().stream())
+                  .map(file ->
+                      FileSplit.ofFile(file.path(), file.sizeBytes(), file.rowCount(), null))
+                  .toList();
+          if (!files.isEmpty()) {
+            Outbox.addBatch(
+                transaction,
+                outputId,
+                new MessageBatch(
+                    checkpoint.getId(),
+                    files,
+                    ClusterVersion.getVersion(transaction.getSnapshot())
+                        >= VersionRange.VERSION_5));
+          }
+        });
   }
 
   /** Starts a publication for each idle sink that has batches in {@code snapshot}. */
   void startPublications(
-      JobEpoch job,
+      DeploymentId deployment,
       MetadataSnapshot snapshot,
       List<NodeAddress> workers,
       BiConsumer<NodeAddress, StreamCommand> sender) {
@@ -121,7 +127,8 @@ final class Publications {
         sender.accept(
             workers.get(Math.floorMod(sink.workerNumber, workers.size())),
             new StreamCommand.PublishMessages(
-                job,
+                deployment.job(),
+                deployment.number(),
                 outputId,
                 requireNonNull(sink.spec.topic()),
                 sink.spec.plan().context(),

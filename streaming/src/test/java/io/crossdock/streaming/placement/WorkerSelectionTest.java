@@ -3,6 +3,7 @@ package io.crossdock.streaming.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.TaskPhases;
@@ -134,7 +135,7 @@ class WorkerSelectionTest {
     return IntStream.range(0, reachesKafka.length)
         .mapToObj(i ->
             new StreamReport.SourceCheckpointed(
-                new JobEpoch("job", 1),
+                new DeploymentId(new JobEpoch("job", 1), 0),
                 1,
                 i,
                 List.of(),

@@ -8,8 +8,10 @@ import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
@@ -18,6 +20,7 @@ import io.crossdock.vector.ScalarValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ record SourceScanPlanner(
 
   private static final long MIN_SERIES_SPLIT_ROWS = 65_536;
   private static final long MAX_SERIES_SPLITS = 4096;
+  private static final int MAX_FILES_PER_TASK = 512;
 
   @Override
   public TableStatistics getStatistics(ScanSource source) {
@@ -114,6 +118,30 @@ record SourceScanPlanner(
       case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
       case ScanSource.Series series -> new TableStatistics(series.count(), Map.of());
     };
+  }
+
+  @Override
+  public boolean readsManyFiles(PlanNode.TableScan scan) {
+    return scan.source() instanceof ScanSource.IcebergTable table
+        && files.loadTable(table.metadataLocation()).countDataFiles() > MAX_FILES_PER_TASK
+        && files.planInput(scan).countSplits() > MAX_FILES_PER_TASK;
+  }
+
+  @Override
+  public OptionalLong findRowCount(PlanNode.TableScan scan) {
+    return files.findRowCount(scan);
+  }
+
+  @Override
+  public OptionalLong findThreshold(PlanNode.TableScan scan, SortKey key, long rowCount) {
+    return files.findThreshold(scan, key, rowCount);
+  }
+
+  @Override
+  public ScanInput planInput(PlanNode.TableScan scan) {
+    return scan.source() instanceof ScanSource.IcebergTable
+        ? files.planInput(scan)
+        : ScanInput.ofSplits(planSplits(scan));
   }
 
   @Override
