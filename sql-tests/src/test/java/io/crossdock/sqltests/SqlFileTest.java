@@ -1,7 +1,5 @@
 package io.crossdock.sqltests;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -14,6 +12,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class SqlFileTest {
   /** The property selects other files, for example one that is being written. */
-  private static final Path DIRECTORY = Path.of(System.getProperty("crossdock.sltDirectory", "src/test/slt"));
+  private static final Path DIRECTORY =
+      Path.of(System.getProperty("crossdock.sltDirectory", "src/test/slt"));
 
   /** The files with SQL that PostgreSQL lacks. */
   private static final List<String> EXTENSION_FILE_NAMES =
@@ -226,7 +227,8 @@ class SqlFileTest {
     String steps =
         IntStream.rangeClosed(1, 10)
             .mapToObj(i ->
-                ", s%d AS (SELECT n FROM s%d WHERE n < (SELECT max(n) FROM s%<d))".formatted(i, i - 1))
+                ", s%d AS (SELECT n FROM s%d WHERE n < (SELECT max(n) FROM s%<d))"
+                    .formatted(i, i - 1))
             .collect(Collectors.joining());
     String query = "WITH s0 AS (SELECT generate_series(1, 11) AS n)" + steps + " TABLE s10";
     try (Connection connection = CLUSTER.openConnection()) {

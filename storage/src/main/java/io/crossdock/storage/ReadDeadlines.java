@@ -11,8 +11,8 @@ import software.amazon.awssdk.http.HttpExecuteResponse;
 
 /**
  * Aborts the first attempts of an S3 read that takes far longer than the recent ones, because a new
- * connection usually reaches another server. A deadline covers the reply's header, and a small body.
- * Thread-safe.
+ * connection usually reaches another server. A deadline covers the reply's header, and a small
+ * body. Thread-safe.
  */
 final class ReadDeadlines {
   /** Amazon advises to repeat a small request after this time. */

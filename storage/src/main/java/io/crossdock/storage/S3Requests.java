@@ -1,7 +1,6 @@
 package io.crossdock.storage;
 
 import com.google.common.annotations.VisibleForTesting;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.crossdock.storage.BlobReader.StreamConsumer;
 import io.crossdock.storage.RequestQueue.Permit;
 import io.crossdock.storage.S3Endpoints.Endpoint;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -90,8 +90,8 @@ final class S3Requests implements AutoCloseable {
     return sendWithRetries(
         name.toString(),
         reads.acquirePermit(length),
-        addDeadlines(
-            endpoint -> endpoint.reader.readRange(name, contentVersion, position, length, consumer)));
+        addDeadlines(endpoint ->
+            endpoint.reader.readRange(name, contentVersion, position, length, consumer)));
   }
 
   /**
@@ -117,14 +117,16 @@ final class S3Requests implements AutoCloseable {
     return endpoint -> {
       try (ReadDeadlines.Deadline deadline =
           readDeadlines.createDeadline(attemptCount.getAndIncrement())) {
-        return ScopedValue.where(S3HttpClient.DEADLINE, deadline).call(() -> request.send(endpoint));
+        return ScopedValue.where(S3HttpClient.DEADLINE, deadline)
+            .call(() -> request.send(endpoint));
       }
     };
   }
 
   /**
-   * Like {@link #sendRead}, without {@link ReadDeadlines}. A listing that has failed twice gets a longer timeout while the store
-   * answers other requests. A longer first one would delay the change from a silent server.
+   * Like {@link #sendRead}, without {@link ReadDeadlines}. A listing that has failed twice gets a
+   * longer timeout while the store answers other requests. A longer first one would delay the
+   * change from a silent server.
    */
   <T> T sendListing(String location, Request<T> request) throws IOException {
     List<Long> attemptStartNanos = new ArrayList<>();

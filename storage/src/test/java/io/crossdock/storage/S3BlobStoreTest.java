@@ -1,6 +1,5 @@
 package io.crossdock.storage;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -465,7 +465,8 @@ class S3BlobStoreTest {
     new Random(1).nextBytes(bytes);
     server.objects.put("a", bytes);
     try (BlobStore direct =
-            BlobStores.create(new S3Config(List.of(server.getEndpoint()), "us-east-1", "key", "secret"));
+            BlobStores.create(
+                new S3Config(List.of(server.getEndpoint()), "us-east-1", "key", "secret"));
         BlobReader reader = direct.openReader("s3://bucket/a")) {
       server.slowReadCount.set(1);
       byte[] range = new byte[bytes.length];

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.text;
 
-import io.crossdock.vector.LongVector;
 import io.crossdock.execution.operator.FilterProjectOperator;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -21,6 +20,7 @@ import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
@@ -64,7 +64,9 @@ public final class TextScanOperator implements SourceOperator {
   private Map<String, ScalarValue> partitionValues = Map.of();
   private ScalarValue filePath = ScalarValue.ofNull();
 
-  /** A record has at least one byte, so the positions of a part stay below the next part's offset. */
+  /**
+   * A record has at least one byte, so the positions of a part stay below the next part's offset.
+   */
   private long nextPosition;
 
   public TextScanOperator(

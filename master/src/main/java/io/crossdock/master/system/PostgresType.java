@@ -70,10 +70,11 @@ public enum PostgresType {
           String name = Ascii.toLowerCase(type.name());
           String sqlName =
               switch (type) {
- case BPCHAR -> "character";
- case VARCHAR -> "character varying";
- default -> findType(type.dataType) == type ? TypeName.formatType(type.dataType) : name;
-};
+                case BPCHAR -> "character";
+                case VARCHAR -> "character varying";
+                default ->
+                    findType(type.dataType) == type ? TypeName.formatType(type.dataType) : name;
+              };
           return Stream.of(
               new TypeRow(type.oid, name, sqlName, type.length, 0, type.arrayOid),
               new TypeRow(type.arrayOid, "_" + name, sqlName + "[]", -1, type.oid, 0));

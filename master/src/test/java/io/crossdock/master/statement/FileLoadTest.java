@@ -1,6 +1,5 @@
 package io.crossdock.master.statement;
 
-import java.util.stream.IntStream;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -483,7 +483,10 @@ final class FileLoadTest {
         .containsExactly("1000002");
 
     Path parquet = files.resolve("c.parquet");
-    runSql(session, "COPY (SELECT * FROM (VALUES (2), (3), (1)) v (id)) TO '%s' (FORMAT parquet)".formatted(parquet));
+    runSql(
+        session,
+        "COPY (SELECT * FROM (VALUES (2), (3), (1)) v (id)) TO '%s' (FORMAT parquet)"
+            .formatted(parquet));
     for (String call :
         List.of(
             "read_json('%s')".formatted(writeFile("{\"id\": 2}\n{\"id\": 3}\n{\"id\": 1}\n")),

@@ -1,18 +1,18 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +97,9 @@ final class TaskDispatcher {
     List<StageRun> ready = stages.stream().filter(StageRun::hasRunnableTasks).toList();
     // Under a limit, the end of a task on one worker lets a task start on any other.
     boolean triesAllWorkers =
-        needsDispatch || driverLimit != NO_DRIVER_LIMIT || !Set.copyOf(readyStages).containsAll(ready);
+        needsDispatch
+            || driverLimit != NO_DRIVER_LIMIT
+            || !Set.copyOf(readyStages).containsAll(ready);
     readyStages = ready;
     competingStages.clear();
     stages.stream().filter(stage -> stage.countDrivers() > 0).forEach(this::addIfCompeting);

@@ -2,9 +2,9 @@ package io.crossdock.sql.conversion;
 
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Comparison;
-import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
@@ -129,8 +129,12 @@ final class AsOfJoin {
           yield null;
         }
         BigDecimal maximum =
-            BigDecimal.TEN.pow(type.precision()).subtract(BigDecimal.ONE).movePointLeft(type.scale());
-        yield new Literal(type, ScalarValue.ofNumeric(type, isMaximum ? maximum : maximum.negate()));
+            BigDecimal.TEN
+                .pow(type.precision())
+                .subtract(BigDecimal.ONE)
+                .movePointLeft(type.scale());
+        yield new Literal(
+            type, ScalarValue.ofNumeric(type, isMaximum ? maximum : maximum.negate()));
       }
       default -> null;
     };

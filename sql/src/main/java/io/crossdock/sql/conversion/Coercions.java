@@ -146,7 +146,8 @@ final class Coercions {
     expression = oversizedLiterals.adjustForConversion(expression, type);
     if (ArrayDimensions.losesDimensions(expression.type(), type)) {
       throw QueryException.createUnsupported(
-          "converting type %s to %s, which has fewer dimensions".formatted(expression.type(), type));
+          "converting type %s to %s, which has fewer dimensions"
+              .formatted(expression.type(), type));
     }
     // A parameter has no length, and keeps its trailing spaces.
     parameterTypes.recordConversion(expression, type.isChar() ? DataType.BPCHAR : type);
@@ -307,7 +308,9 @@ final class Coercions {
   }
 
   private Expression applyCast(Expression operand, TypeName typeName) {
-    DataType type = ArrayDimensions.addDimensions(addLiteralDimensions(operand, typeName.type()), operand.type());
+    DataType type =
+        ArrayDimensions.addDimensions(
+            addLiteralDimensions(operand, typeName.type()), operand.type());
     if (type.kind() == TypeKind.TEXT) {
       if (!typeName.name().equals(TypeName.SINGLE_BYTE_CHAR)) {
         return castToText(operand, typeName);

@@ -1,6 +1,5 @@
 package io.crossdock.sql.conversion;
 
-import io.crossdock.sql.decorrelation.PartialFunctions;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -11,6 +10,7 @@ import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.decorrelation.ElementOrder;
 import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.decorrelation.PartialFunctions;
 import io.crossdock.sql.syntax.Construct;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package io.crossdock.sql.conversion;
 
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -40,6 +39,7 @@ import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rel.logical.LogicalValues;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the relational operators of the algebra. */
 final class RelationConverter {
@@ -391,11 +391,7 @@ final class RelationConverter {
     }
     return new ConvertedPlan(
         context.decorrelator.createJoin(
-            type,
-            outer,
-            applyCondition(inner, fields, condition, "JOIN/ON"),
-            List.of(),
-            null),
+            type, outer, applyCondition(inner, fields, condition, "JOIN/ON"), List.of(), null),
         fields);
   }
 

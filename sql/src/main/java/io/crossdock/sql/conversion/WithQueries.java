@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives all references to a WITH query of one statement the same rows. A repeatable query is
- * inlined, unless that multiplies the plan. Any other is a stage, or constant rows if a query that runs during planning reads it.
+ * inlined, unless that multiplies the plan. Any other is a stage, or constant rows if a query that
+ * runs during planning reads it.
  */
 final class WithQueries {
   private static final String FEATURE =

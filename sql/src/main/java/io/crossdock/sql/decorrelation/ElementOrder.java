@@ -1,6 +1,5 @@
 package io.crossdock.sql.decorrelation;
 
-import io.crossdock.plan.table.TableColumn;
 import com.google.common.collect.Lists;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -9,6 +8,7 @@ import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.CatalogRows;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
@@ -61,8 +61,8 @@ public final class ElementOrder {
   }
 
   /**
-   * Returns keys that order the elements within each array, if {@code node} unnests many arrays, the
-   * iterations of a recursive query, or the records of files.
+   * Returns keys that order the elements within each array, if {@code node} unnests many arrays,
+   * the iterations of a recursive query, or the records of files.
    */
   private static List<SortKey> findOrderWithinArrays(PlanNode node) {
     return switch (node) {

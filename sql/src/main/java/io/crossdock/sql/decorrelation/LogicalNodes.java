@@ -229,7 +229,8 @@ public final class LogicalNodes {
         counts);
   }
 
-  public static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {
+  public static <T> List<T> concatenate(
+      Collection<? extends T> first, Collection<? extends T> second) {
     return Stream.<T>concat(first.stream(), second.stream()).distinct().toList();
   }
 }

@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.sql.optimizer.rule.PartialFunctionPullUp;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -23,6 +22,7 @@ import io.crossdock.sql.optimizer.rule.JoinRangeInference;
 import io.crossdock.sql.optimizer.rule.LimitPushdown;
 import io.crossdock.sql.optimizer.rule.MarkBuildReducer;
 import io.crossdock.sql.optimizer.rule.MetadataRewriter;
+import io.crossdock.sql.optimizer.rule.PartialFunctionPullUp;
 import io.crossdock.sql.optimizer.rule.PercentileRewriter;
 import io.crossdock.sql.optimizer.rule.PredicatePushdown;
 import io.crossdock.sql.optimizer.rule.TableWriteSorter;

@@ -1,19 +1,17 @@
 package io.crossdock.sql.parser;
 
-import io.crossdock.sql.syntax.Construct.JoinKind;
-import io.crossdock.sql.syntax.AliasedJoin;
-import io.crossdock.sql.syntax.ExtendedJoin;
-import java.util.regex.Pattern;
-import java.util.Locale;
 import static io.crossdock.sql.syntax.SyntaxNodes.addAlias;
 import static io.crossdock.sql.syntax.SyntaxNodes.createCall;
 import static io.crossdock.sql.syntax.SyntaxNodes.createIdentifier;
 import static org.apache.calcite.sql.parser.SqlParserPos.ZERO;
 
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.syntax.AliasedJoin;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.Construct.JoinKind;
 import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.ExtendedJoin;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.ScalarFunctionQuery;
 import io.crossdock.sql.syntax.SyntaxNodes;
@@ -27,8 +25,10 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;

@@ -43,7 +43,8 @@ final class TypeParser {
           "tsvector",
           "tsquery");
   private static final Pattern NUMBER = Pattern.compile("[+-]?\\d+(\\.\\d*)?");
-  private static final Pattern TWO_TIME_FIELDS = Pattern.compile("(?<![\\d:.])\\d+:\\d+(?![\\d:.])");
+  private static final Pattern TWO_TIME_FIELDS =
+      Pattern.compile("(?<![\\d:.])\\d+:\\d+(?![\\d:.])");
 
   private final TokenCursor cursor;
 

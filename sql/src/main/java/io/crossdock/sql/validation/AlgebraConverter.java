@@ -1,8 +1,8 @@
 package io.crossdock.sql.validation;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Multiset;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;

@@ -1,9 +1,8 @@
 package io.crossdock.sql.validation;
 
-import org.apache.calcite.sql.JoinType;
-import io.crossdock.sql.syntax.ExtendedJoin;
 import com.google.common.collect.Sets;
 import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.ExtendedJoin;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
@@ -14,6 +13,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;

@@ -109,7 +109,8 @@ final class NameResolver {
     }
     if (construct instanceof Construct.Aggregate) {
       List<SqlValidatorNamespace> references = validator.getOuterReferences();
-      List<SqlValidatorNamespace> items = references.subList(firstReferenceIndex, references.size());
+      List<SqlValidatorNamespace> items =
+          references.subList(firstReferenceIndex, references.size());
       ConstructCall aggregate = SyntaxNodes.createCall(construct, operands);
       // The references include those of subqueries, to which a local item is an outer one.
       return items.stream().noneMatch(this::isLocalItem) && items.stream().anyMatch(this::isInScope)

@@ -25,8 +25,8 @@ final class OuterAggregates {
   }
 
   /**
-   * Returns a resolved aggregate {@code call} that reads an enclosing query's column, or a reference
-   * if it reads no other.
+   * Returns a resolved aggregate {@code call} that reads an enclosing query's column, or a
+   * reference if it reads no other.
    */
   SqlNode extractIfOuter(ConstructCall call) {
     if (containsLocalColumn(call)) {

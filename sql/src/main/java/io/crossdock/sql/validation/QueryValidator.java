@@ -1,16 +1,12 @@
 package io.crossdock.sql.validation;
 
-import org.apache.calcite.sql.validate.ListScope;
-import org.apache.calcite.sql.SqlWithItem;
-import org.apache.calcite.sql.SqlWith;
-import io.crossdock.sql.syntax.AliasedJoin;
-import io.crossdock.sql.syntax.ExtendedJoin;
-import java.util.Collection;
 import com.google.common.collect.Sets;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.syntax.AliasedJoin;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.ExtendedJoin;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
@@ -18,6 +14,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +36,12 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.AggregatingSelectScope;
+import org.apache.calcite.sql.validate.ListScope;
 import org.apache.calcite.sql.validate.SelectNamespace;
 import org.apache.calcite.sql.validate.SelectScope;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
@@ -175,7 +175,9 @@ final class QueryValidator extends SqlValidatorImpl {
   private void exposePrecedingItems(SqlNode query) {
     ListScope lateralScope = findLateralScope(query);
     for (SqlValidatorNamespace item : precedingItems.reversed()) {
-      if (lateralScope.getChildren().stream().map(this::getAlias).noneMatch(getAlias(item)::equals)) {
+      if (lateralScope.getChildren().stream()
+          .map(this::getAlias)
+          .noneMatch(getAlias(item)::equals)) {
         lateralScope.addChild(item, getAlias(item), /* nullable= */ true);
       }
     }
@@ -186,8 +188,7 @@ final class QueryValidator extends SqlValidatorImpl {
     return switch (query) {
       case SqlSelect select ->
           (ListScope) Objects.requireNonNull(getRawSelectScope(select)).getParent();
-      case SqlWith with ->
-          findLateralScope(((SqlWithItem) with.withList.getFirst()).query);
+      case SqlWith with -> findLateralScope(((SqlWithItem) with.withList.getFirst()).query);
       default -> findLateralScope(((SqlCall) query).operand(0));
     };
   }
@@ -198,7 +199,8 @@ final class QueryValidator extends SqlValidatorImpl {
    */
   @Override
   public void validateQuery(SqlNode query, SqlValidatorScope scope, RelDataType targetRowType) {
-    if (query.isA(SqlKind.SET_QUERY) && scopes.get(query) instanceof AggregatingSelectScope grouped) {
+    if (query.isA(SqlKind.SET_QUERY)
+        && scopes.get(query) instanceof AggregatingSelectScope grouped) {
       scopes.put(query, grouped.getParent());
     }
     super.validateQuery(query, scope, targetRowType);

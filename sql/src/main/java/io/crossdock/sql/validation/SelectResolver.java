@@ -257,7 +257,9 @@ final class SelectResolver {
     return refuseAggregates(key, "GROUP BY");
   }
 
-  /** Applies {@link ConstantKeys#markIfConstant} to a key and to the select item that it denotes. */
+  /**
+   * Applies {@link ConstantKeys#markIfConstant} to a key and to the select item that it denotes.
+   */
   private SqlNode markConstantKey(SqlNode key, int outputIndex) {
     SqlNode marked = constantKeys.markIfConstant(key);
     int index =

@@ -140,7 +140,8 @@ public final class TimeZones {
               Math.floorDiv(localMicros, Dates.MICROS_PER_SECOND), 0, ZoneOffset.UTC);
       ZoneOffsetTransition transition = zone.getRules().getTransition(local);
       offset =
-          transition != null && (transition.isOverlap() || zone.getId().equals(MoscowStandardTime.ID))
+          transition != null
+                  && (transition.isOverlap() || zone.getId().equals(MoscowStandardTime.ID))
               ? transition.getOffsetAfter()
               : zone.getRules().getOffset(local);
     }

@@ -237,8 +237,10 @@ public final class MathFunctions {
   /** StrictMath gives the same bits on every worker, which a retry requires. */
   private static void defineTrigonometry(FunctionTable table) {
     table.define("pi", "The constant pi.").add("-> double", mapToDouble(_ -> Math.PI), INFALLIBLE);
-    defineUnary(table, "degrees", "Converts radians to degrees.", x -> checkRange(x, x / (Math.PI / 180)));
-    defineUnary(table, "radians", "Converts degrees to radians.", x -> checkRange(x, x * (Math.PI / 180)));
+    defineUnary(
+        table, "degrees", "Converts radians to degrees.", x -> checkRange(x, x / (Math.PI / 180)));
+    defineUnary(
+        table, "radians", "Converts degrees to radians.", x -> checkRange(x, x * (Math.PI / 180)));
     defineUnary(table, "sin", "Sine.", StrictMath::sin);
     defineUnary(table, "cos", "Cosine.", StrictMath::cos);
     defineUnary(table, "tan", "Tangent.", StrictMath::tan);

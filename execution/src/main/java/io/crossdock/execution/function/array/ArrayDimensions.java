@@ -1,6 +1,5 @@
 package io.crossdock.execution.function.array;
 
-import java.util.stream.IntStream;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.Kernels;
@@ -10,6 +9,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Makes an array of arrays behave as PostgreSQL's array of several dimensions. */
@@ -33,7 +33,9 @@ public final class ArrayDimensions {
 
   /** Returns {@code target} with the dimensions of {@code source}, which a cast keeps. */
   public static DataType addDimensions(DataType target, DataType source) {
-    return isMultidimensional(source) && target.kind() == TypeKind.ARRAY && !isMultidimensional(target)
+    return isMultidimensional(source)
+            && target.kind() == TypeKind.ARRAY
+            && !isMultidimensional(target)
         ? DataType.ofArray(addDimensions(target, source.getElementType()))
         : target;
   }

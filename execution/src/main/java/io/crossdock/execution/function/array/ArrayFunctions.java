@@ -72,8 +72,7 @@ public final class ArrayFunctions {
             ACCEPTS_NULL,
             INFALLIBLE);
     table
-        .define(
-"subscript", "`array[index]` or `map[key]`; NULL if there is no such element.")
+        .define("subscript", "`array[index]` or `map[key]`; NULL if there is no such element.")
         .add("anyarray, bigint -> anyelement", _ -> createElementKernel(false), INFALLIBLE)
         .add(
             "anymap, any -> any",

@@ -122,9 +122,7 @@ public final class DateTimeFunctions {
     }
     table
         .define("to_timestamp", "Converts seconds since 1970-01-01 UTC.")
-        .add(
-            "double -> timestamptz",
-            mapToInteger(row -> convertEpochSeconds(row.getDouble(0))));
+        .add("double -> timestamptz", mapToInteger(row -> convertEpochSeconds(row.getDouble(0))));
     table
         .define("make_date", "From year, month and day.")
         .add("bigint, bigint, bigint -> date", mapToInteger(DateTimeFunctions::makeDate));

@@ -1,11 +1,11 @@
 package io.crossdock.execution.function.string;
 
-import io.crossdock.execution.function.kernel.Trait;
-import java.nio.charset.StandardCharsets;
 import com.google.common.base.Ascii;
 import io.crossdock.execution.function.definition.FunctionTable;
+import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;

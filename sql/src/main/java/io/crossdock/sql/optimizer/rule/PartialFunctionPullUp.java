@@ -1,7 +1,5 @@
 package io.crossdock.sql.optimizer.rule;
 
-import io.crossdock.sql.optimizer.analysis.ExpressionProperties;
-import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -13,6 +11,8 @@ import io.crossdock.plan.PlanNode.Filter;
 import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.sql.decorrelation.PartialFunctions;
+import io.crossdock.sql.optimizer.analysis.ExpressionProperties;
+import io.crossdock.sql.optimizer.analysis.Plans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,8 +23,8 @@ import java.util.function.Predicate;
 
 /**
  * Computes a subquery's column that can fail, such as a cast of text, only for the rows that need
- * it, as PostgreSQL does. The column moves above the filters and joins that do not read it, and into
- * the conditional expressions that do.
+ * it, as PostgreSQL does. The column moves above the filters and joins that do not read it, and
+ * into the conditional expressions that do.
  */
 public final class PartialFunctionPullUp {
   private static final Set<String> DIVISIONS = Set.of("/", "%");
@@ -132,7 +132,8 @@ public final class PartialFunctionPullUp {
         || (isStrict
             && !Expressions.findColumns(expression).isEmpty()
             && expression.getChildren().stream()
-                .allMatch(operand -> operand instanceof Expression.Literal || propagatesNull(operand)));
+                .allMatch(
+                    operand -> operand instanceof Expression.Literal || propagatesNull(operand)));
   }
 
   /** A column that is only passed on moves too, because a later node can drop its rows. */
@@ -144,12 +145,11 @@ public final class PartialFunctionPullUp {
                 project.assignments().stream()
                     .map(Assignment::expression)
                     .filter(value -> Expressions.findColumns(value).contains(column))
-                    .allMatch(
-                        reader ->
-                            reader instanceof Column
-                                || (ExpressionProperties.isSmall(reader)
-                                    && Expressions.containsMatch(
-                                        reader, PartialFunctionPullUp::isConditional))));
+                    .allMatch(reader ->
+                        reader instanceof Column
+                            || (ExpressionProperties.isSmall(reader)
+                                && Expressions.containsMatch(
+                                    reader, PartialFunctionPullUp::isConditional))));
     return deferred.isEmpty()
         ? project
         : new Project(
