@@ -1,5 +1,6 @@
 package io.crossdock.protocol;
 
+import io.crossdock.exchange.RangeHolders;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.plan.CpuShare;
@@ -62,6 +63,7 @@ public sealed interface MasterMessage {
    * @param inlineLimitBytes an output up to this size is returned in {@code TaskFinished} and not
    *     stored
    * @param copyExchanges by stage id, for this stage and its inputs if they have a bucketed copy
+   * @param rangeHolders by stage id, for this stage and its inputs if their outputs may be large
    */
   record StartStage(
       String jobId,
@@ -76,7 +78,8 @@ public sealed interface MasterMessage {
       boolean hasSmallInputs,
       Replication replication,
       int inlineLimitBytes,
-      Map<Integer, CopyExchange> copyExchanges)
+      Map<Integer, CopyExchange> copyExchanges,
+      Map<Integer, RangeHolders> rangeHolders)
       implements MasterMessage {}
 
   /**

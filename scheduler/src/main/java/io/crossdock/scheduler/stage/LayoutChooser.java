@@ -3,6 +3,7 @@ package io.crossdock.scheduler.stage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.IntMath;
+import io.crossdock.exchange.RangeHolders;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Stage;
@@ -186,6 +187,10 @@ final class LayoutChooser {
         return run.copyInputs.createLayout(driversPerTask);
       }
       run.copyInputs.disableCopies();
+    }
+    RangeHolders holders = RangePlacement.findUsedHolders(dividedInputs);
+    if (splitLayout.isEmpty() && holders != null) {
+      return run.rangePlacement.divideRanges(holders, partitionBytes, driverCount, driversPerTask);
     }
     return splitLayout.orElseGet(() ->
         new StageLayout(
