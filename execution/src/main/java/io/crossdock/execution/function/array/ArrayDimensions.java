@@ -9,6 +9,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Makes an array of arrays behave as PostgreSQL's array of several dimensions. */
@@ -28,6 +29,23 @@ public final class ArrayDimensions {
 
   public static boolean isMultidimensional(DataType type) {
     return type.kind() == TypeKind.ARRAY && type.getElementType().kind() == TypeKind.ARRAY;
+  }
+
+  /** Returns {@code target} with the dimensions of {@code source}, which a cast keeps. */
+  public static DataType addDimensions(DataType target, DataType source) {
+    return isMultidimensional(source)
+            && target.kind() == TypeKind.ARRAY
+            && !isMultidimensional(target)
+        ? DataType.ofArray(addDimensions(target, source.getElementType()))
+        : target;
+  }
+
+  /** Returns true if a conversion would make elements of inner arrays, at any depth. */
+  public static boolean losesDimensions(DataType source, DataType target) {
+    return !addDimensions(target, source).equals(target)
+        || IntStream.range(0, Math.min(source.fields().size(), target.fields().size()))
+            .anyMatch(
+                i -> losesDimensions(source.fields().get(i).type(), target.fields().get(i).type()));
   }
 
   static void defineFunctions(FunctionTable table) {
