@@ -6,11 +6,13 @@ import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,10 @@ final class TaskDispatcher {
   private final ResultDelivery result;
   private final Map<WorkerSlots, List<Task.Attempt>> unsentTasks = new LinkedHashMap<>();
   private List<StageRun> readyStages = List.of();
+
+  /** During a dispatch, the stages whose drivers can take the slots of another stage. */
+  private final Set<StageRun> competingStages = new HashSet<>();
+
   private int driverLimit = NO_DRIVER_LIMIT;
   private boolean needsDispatch;
   private boolean hasDeferredReruns;
@@ -91,8 +97,12 @@ final class TaskDispatcher {
     List<StageRun> ready = stages.stream().filter(StageRun::hasRunnableTasks).toList();
     // Under a limit, the end of a task on one worker lets a task start on any other.
     boolean triesAllWorkers =
-        needsDispatch || driverLimit != NO_DRIVER_LIMIT || !readyStages.containsAll(ready);
+        needsDispatch
+            || driverLimit != NO_DRIVER_LIMIT
+            || !Set.copyOf(readyStages).containsAll(ready);
     readyStages = ready;
+    competingStages.clear();
+    stages.stream().filter(stage -> stage.countDrivers() > 0).forEach(this::addIfCompeting);
     needsDispatch = false;
     List<WorkerSlots> freedWorkers = workers.takeFreedWorkers();
     for (StageRun stage : stages) {
@@ -163,6 +173,7 @@ final class TaskDispatcher {
               ? pollTask(stage, worker, preferredOnly)
               : null;
       if (task != null) {
+        addIfCompeting(stage);
         int driverCount =
             Math.clamp(
                 countAllowedDrivers(),
@@ -177,19 +188,27 @@ final class TaskDispatcher {
     return false;
   }
 
+  private void addIfCompeting(StageRun stage) {
+    if (job.workloadClass() == WorkloadClass.BATCH || stage.hasCompleteInputs()) {
+      competingStages.add(stage);
+    }
+  }
+
   private boolean hasFreeSlot(StageRun stage, WorkerSlots worker) {
     // A query's consumer is deployed beside its producers. A batch job's takes only idle slots,
     // because it would hold its memory for long.
     boolean isEarly = !stage.hasCompleteInputs();
-    int driverCount = 0;
-    for (StageRun other : stages) {
-      boolean competes =
-          isEarly
-              ? other == stage || job.workloadClass() == WorkloadClass.BATCH
-              : other.hasCompleteInputs();
-      driverCount += competes ? other.countDriversOn(worker) : 0;
+    int freeCount = worker.getWorker().coreCount();
+    if (isEarly && job.workloadClass() != WorkloadClass.BATCH) {
+      return stage.countDriversOn(worker) < freeCount;
     }
-    return driverCount < worker.getWorker().coreCount();
+    for (StageRun other : competingStages) {
+      freeCount -= isEarly || other.hasCompleteInputs() ? other.countDriversOn(worker) : 0;
+      if (freeCount <= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private @Nullable Task pollTask(StageRun stage, WorkerSlots worker, boolean preferredOnly) {
@@ -230,7 +249,7 @@ final class TaskDispatcher {
   }
 
   private int countActiveDrivers() {
-    return stages.stream()
+    return competingStages.stream()
         .filter(StageRun::hasCompleteInputs)
         .mapToInt(StageRun::countDrivers)
         .sum();

@@ -14,6 +14,7 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.streaming.placement.SmallOutputs;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +25,14 @@ import java.util.stream.Collectors;
  * A group of outputs as of its last completed checkpoint.
  *
  * @param outputs the members that take input
+ * @param hasLongFirstCheckpoint whether that includes a large scan or rewrite
  * @param resetTableIds the tables of those that an erasure has reset. See {@link StoppedReaders}
  */
 record DeploymentStart(
     OutputGroup group,
     List<StreamOutput> outputs,
     Set<String> resetTableIds,
+    boolean hasLongFirstCheckpoint,
     Map<String, UncommittedRewrite> rewrites,
     ViewReaders views,
     TableReaders tableReaders,
@@ -86,13 +89,14 @@ record DeploymentStart(
 
     ViewReaders views = new ViewReaders(snapshot, tables, outputs);
     TableReaders tableReaders = new TableReaders(snapshot, tables, outputs);
+    Map<String, Long> scanBytes = new HashMap<>();
+    outputs.forEach(output ->
+        scanBytes.put(
+            output.getId(),
+            views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output)));
     Map<String, UncommittedRewrite> rewrites =
         StateRewrites.planRewrites(
-            snapshot,
-            outputs,
-            output ->
-                views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output),
-            checkpointId);
+            snapshot, outputs, output -> scanBytes.getOrDefault(output.getId(), 0L), checkpointId);
     Set<String> runningIds = outputs.stream().map(StreamOutput::getId).collect(Collectors.toSet());
     views.detachReaders(
         transaction,
@@ -105,6 +109,11 @@ record DeploymentStart(
         group,
         List.copyOf(outputs),
         resetTableIds,
+        outputs.stream()
+            .filter(output -> !rewrites.containsKey(output.getId()))
+            .anyMatch(output ->
+                StateRewrites.isLarge(
+                    snapshot, output, scanBytes.getOrDefault(output.getId(), 0L))),
         rewrites,
         views,
         tableReaders,

@@ -21,6 +21,7 @@ import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.PlanDefect;
+import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.SourceSchemas;
@@ -249,7 +250,12 @@ final class StreamStatements {
     StreamOutput output = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
     OutputSpec spec = output.spec();
     int keyGroupCount = StreamOptions.getKeyGroupCount(changes, spec.plan(), spec.keyGroupCount());
+    boolean isFirstChange =
+        !transaction.listWrittenKeys(StreamCatalog.OUTPUTS).contains(output.getId());
     putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
+    if (isFirstChange) {
+      Rescale.recordRescale(transaction, output.getId());
+    }
   }
 
   private void dropObject(Statement.Drop drop, QualifiedName name) {
@@ -371,6 +377,7 @@ final class StreamStatements {
     }
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     transaction.remove(OutputCounters.KEYSPACE, output.getId());
+    Rescale.removeRescale(transaction, output.getId());
     StreamJobs.regroupOutputs(transaction);
     if (output.spec().plan().readsOnlyTables()) {
       removeJob(output.getId());
@@ -542,6 +549,7 @@ final class StreamStatements {
   private void putOutput(StreamOutput output) {
     FailedJoins.cancelResume(transaction, output.tableId());
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
+    Rescale.removeRescale(transaction, output.getId());
     transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
   }
 
