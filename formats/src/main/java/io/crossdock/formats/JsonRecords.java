@@ -49,8 +49,8 @@ public final class JsonRecords {
   /** The indexes of the columns whose key an object has had. */
   private final BitSet foundColumns = new BitSet();
 
-  private boolean hasUnknownKey;
   private @Nullable String firstUnknownKey;
+  private long unknownKeyLine;
   private Consumer<String> keyListener = _ -> {};
 
   /** Creates a reader of a sample, which does not compare the objects with {@code columns}. */
@@ -110,7 +110,7 @@ public final class JsonRecords {
         input.skipToLine(end);
         line = ++scannedLineCount;
         foundColumns.or(scanner.getPresentColumns());
-        hasUnknownKey |= scanner.hasUnknownKey();
+        recordUnknownKey(scanner.findUnknownKey());
         return true;
       }
       scanner = null;
@@ -160,20 +160,17 @@ public final class JsonRecords {
    * column. That key is probably misspelt, and the column would be NULL.
    */
   public void checkColumnKeys() throws IOException {
-    if (!hasUnknownKey || hasAllColumns()) {
+    if (firstUnknownKey == null || hasAllColumns()) {
       return;
+    } else if (input.hasFileStart() && input.hasFileEnd()) {
+      throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, unknownKeyLine, describeMissingKey());
     }
     input.selectRange(0, input.getFileSize());
     JsonRecords wholeFile = new JsonRecords(input, columns);
-    long unknownKeyLine = 1;
-    while (!wholeFile.hasAllColumns()) {
-      boolean hadUnknownKey = wholeFile.hasUnknownKey;
-      if (wholeFile.readObject() == null) {
-        throw input.createError(
-            SqlState.BAD_COPY_FILE_FORMAT, unknownKeyLine, wholeFile.describeMissingKey());
-      }
-      unknownKeyLine = hadUnknownKey ? unknownKeyLine : wholeFile.line;
+    while (!wholeFile.hasAllColumns() && wholeFile.readObject() != null) {
+      // Reading an object records its keys.
     }
+    wholeFile.checkColumnKeys();
     input.selectRange(input.getFileSize(), input.getFileSize());
   }
 
@@ -189,11 +186,17 @@ public final class JsonRecords {
             .formatted(firstUnknownKey, columnNames.get(foundColumns.nextClearBit(0)));
   }
 
+  private void recordUnknownKey(@Nullable String key) {
+    if (firstUnknownKey == null) {
+      firstUnknownKey = key;
+      unknownKeyLine = line;
+    }
+  }
+
   private void recordKey(String key) {
     String name = key.toLowerCase(Locale.ROOT);
     if (!typesByName.containsKey(name)) {
-      hasUnknownKey = true;
-      firstUnknownKey = firstUnknownKey == null ? key : firstUnknownKey;
+      recordUnknownKey(key);
     } else if (!hasAllColumns()) {
       foundColumns.set(columnNames.indexOf(name));
     }

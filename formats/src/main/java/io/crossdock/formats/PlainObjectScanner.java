@@ -1,5 +1,6 @@
 package io.crossdock.formats;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.plan.table.TableColumn;
@@ -37,7 +38,7 @@ final class PlainObjectScanner {
   private final Key[] keys = new Key[PREDICTED_KEY_COUNT];
 
   private final BitSet presentColumns = new BitSet();
-  private boolean hasUnknownKey;
+  private @Nullable String firstUnknownKey;
 
   PlainObjectScanner(
       List<TableColumn> columns, boolean hasInferredColumns, List<String> emptyColumnNames) {
@@ -81,9 +82,9 @@ final class PlainObjectScanner {
     return presentColumns;
   }
 
-  /** Returns whether any scanned key names no column. */
-  boolean hasUnknownKey() {
-    return hasUnknownKey;
+  /** Returns the first scanned key that names no column. */
+  @Nullable String findUnknownKey() {
+    return firstUnknownKey;
   }
 
   /** Returns the first control character or escaped NUL. */
@@ -119,7 +120,7 @@ final class PlainObjectScanner {
     scanner.skipValue();
     int end = scanner.getPosition();
     if (key.columnIndex() < 0) {
-      hasUnknownKey = true;
+      firstUnknownKey = firstUnknownKey == null ? text.toString() : firstUnknownKey;
       return !hasInferredColumns;
     } else if (presentColumns.get(key.columnIndex())) {
       return false;

@@ -1,5 +1,7 @@
 package io.crossdock.master.statement;
 
+import java.util.zip.GZIPOutputStream;
+import java.io.OutputStream;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -164,6 +166,11 @@ final class FileLoadTest {
     for (String content : List.of(misspelt, "[" + misspelt + "]")) {
       assertRefused(copy.formatted("", writeFile(content)), "line 1", "wieght", "\"weight\"");
     }
+    Path compressed = directory.resolve("parcels.json.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+      output.write(("{\"id\":0}\n" + misspelt).getBytes(ISO_8859_1));
+    }
+    assertRefused(copy.formatted("", compressed), "line 2", "wieght");
     runSql(session, copy.formatted("(id)", writeFile(misspelt)));
     runSql(session, copy.formatted("", writeFile("{\"id\":2}\n")));
     runSql(session, copy.formatted("", writeFile(misspelt + "{\"Weight\":3}\n")));
