@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import io.crossdock.vector.TypeKind;
+import java.util.EnumSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -133,6 +135,37 @@ public final class IcebergTable {
   /** See {@link io.crossdock.plan.ScanPlanner#listKeyBounds}. */
   public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
     return new FileSelector(this, scan).listKeyBounds(key);
+  }
+
+  /** See {@link io.crossdock.plan.ScanPlanner#isClustered}. */
+  public boolean isClustered(PlanNode.TableScan scan, Column key) {
+    int fieldId =
+        scan.columns().stream()
+            .filter(column -> column.column().equals(key))
+            .findFirst()
+            .orElseThrow()
+            .source()
+            .fieldId();
+    if (metadata.spec().getFieldsBySourceId(fieldId).stream()
+            .anyMatch(field -> field.transform().preservesOrder() || field.transform().isIdentity())
+        || metadata.sortOrder().fields().stream()
+            .limit(1)
+            .anyMatch(field -> field.sourceId() == fieldId)) {
+      return true;
+    }
+    // Rows usually arrive in the order of a time column. Other columns do not repay the listing.
+    if (!EnumSet.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ).contains(key.type().kind())) {
+      return false;
+    }
+    List<KeyBounds> files = listKeyBounds(scan, key);
+    double tableWidth =
+        files.stream().mapToDouble(file -> (double) file.maximum()).max().orElse(0)
+            - files.stream().mapToDouble(file -> (double) file.minimum()).min().orElse(0);
+    return files.stream()
+            .mapToDouble(file -> (double) file.maximum() - (double) file.minimum())
+            .average()
+            .orElse(0)
+        < tableWidth / 3;
   }
 
   /** See {@link io.crossdock.plan.ScanPlanner#findFileBuckets}. */

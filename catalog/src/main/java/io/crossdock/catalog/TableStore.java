@@ -70,6 +70,7 @@ public final class TableStore implements ScanPlanner {
   private final StagedFileIo readOnlyIo;
   private final ParquetFileFinder parquetFileFinder;
   private final RowGroupSelector rowGroupSelector;
+  private final TableSamples samples;
   private final AdoptedFileVersions adoptedFileVersions;
   private final Cache<String, IcebergTable> tables;
   private final UnaryOperator<String> directoryResolver;
@@ -121,6 +122,7 @@ public final class TableStore implements ScanPlanner {
     this.adoptedFileVersions = new AdoptedFileVersions(blobStore);
     this.parquetFileFinder = new ParquetFileFinder(blobStore);
     this.rowGroupSelector = new RowGroupSelector(blobStore);
+    samples = new TableSamples(blobStore);
     this.tables =
         Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_TABLE_COUNT)
@@ -137,6 +139,7 @@ public final class TableStore implements ScanPlanner {
     this.adoptedFileVersions = shared.adoptedFileVersions;
     this.parquetFileFinder = shared.parquetFileFinder;
     rowGroupSelector = shared.rowGroupSelector;
+    samples = shared.samples;
     this.tables = shared.tables;
     this.directoryResolver = directoryResolver;
     metadataListings = shared.metadataListings;
@@ -410,6 +413,10 @@ public final class TableStore implements ScanPlanner {
   private void invalidateMetadata(String metadataLocation) {
     tables.invalidate(metadataLocation);
     metadataFiles.invalidateFile(metadataLocation);
+  }
+
+  public TableSamples getSamples() {
+    return samples;
   }
 
   public RowGroupSelector getRowGroupSelector() {

@@ -1,5 +1,7 @@
 package io.crossdock.plan;
 
+import io.crossdock.vector.RowBatch;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.scan.ScanInput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,24 @@ public interface ScanPlanner {
 
   /** Returns, in a stable order, splits that cover all rows that can pass the scan's filter. */
   List<Split> planSplits(PlanNode.TableScan scan);
+
+  /**
+   * Returns blocks of nearby rows from all parts of the source, with the values of {@code columns}.
+   * They can be outdated and include deleted rows. The list is empty if there is no sample.
+   */
+  default List<RowBatch> getSample(ScanSource source, List<TableColumn> columns) {
+    return List.of();
+  }
+
+  /** Returns the mean size of the values of a variable-width column, or 0 if it is unknown. */
+  default double estimateValueBytes(ScanSource source, TableColumn column) {
+    return 0;
+  }
+
+  /** Returns whether a narrow range of {@code key} excludes most files or row groups. */
+  default boolean isClustered(PlanNode.TableScan scan, Column key) {
+    return false;
+  }
 
   /** Returns the input that has the splits of {@link #planSplits}. */
   default ScanInput planInput(PlanNode.TableScan scan) {

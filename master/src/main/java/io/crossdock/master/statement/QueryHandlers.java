@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.master.statement.query.Replanner;
 import static io.crossdock.master.statement.StatementHandler.checkDuringExecution;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
 
@@ -111,43 +112,41 @@ final class QueryHandlers {
     Cancellation cancellation = run.cancellation();
     long startNanos = System.nanoTime();
     DistributedPlan plan;
+    Replanner replanner = new Replanner();
     Supplier<RunningJob> execution;
     if (explain.isAnalyze() && SqlTransaction.isTableWrite(explain.statement())) {
       Optional<WritePlan> write =
           run.writes()
               .planWrite(
                   new ParsedStatement(sql, explain.statement(), parameters.size()),
-                  parameters,
-                  scope,
-                  cancellation);
+parameters, scope, cancellation, new Replanner());
       if (write.isEmpty()) {
         return MaterializedResult.ofRows(EXPLAIN_COLUMNS, List.of(), "EXPLAIN");
       }
       plan = write.get().job().plan();
       JobPlan job = write.get().job().withPlan(plan.withProfiling());
-      execution = () -> run.writes().runWrite(sql, write.get(), job, scope, cancellation);
+      execution = () -> run.writes().runWrite(sql, write.get(), job, replanner, scope, cancellation);
     } else {
+      StatementScope planningScope =
+          scope.withPlanEvaluator(
+              new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation, run.copiedTables()::addScans));
       PlannedQuery query =
-          PlannedQuery.planStatement(
-                  explain.statement(),
-                  parameters,
-                  scope.withPlanEvaluator(
-                      new PlanEvaluator(
-                          sql,
-                          WorkloadClass.INTERACTIVE,
-                          cancellation,
-                          run.copiedTables()::addScans)))
+          PlannedQuery.planStatement(explain.statement(), parameters, planningScope)
               .orElseThrow(
-                  () -> QueryException.createUnsupported("EXPLAIN of this kind of statement"));
-      plan = query.distribute(query.logical().root(), scope, explain.isAnalyze());
+                  () -> QueryException.createUnsupported("EXPLAIN of this kind of statement"))
+              .restrictScans(planningScope);
+      plan =
+          explain.isAnalyze()
+              ? replanner.distribute(
+                  query, query.logical().root(), scope, next -> QueryResult.resolveSplits(next.withProfiling(), scope))
+              : query.distribute(query.logical().root(), scope, false);
       execution =
           () -> {
             try (QueryResult result =
                 QueryResult.startQuery(
                     sql,
                     query.getColumns(),
-                    plan.withProfiling(),
-                    WorkloadClass.INTERACTIVE,
+                    plan.withProfiling(), replanner, WorkloadClass.INTERACTIVE,
                     scope,
                     cancellation)) {
               result.skipRows();
@@ -156,11 +155,15 @@ final class QueryHandlers {
           };
     }
     long plannedNanos = System.nanoTime();
+    RunningJob executed = explain.isAnalyze() ? execution.get() : null;
     List<String> lines =
         new ArrayList<>(
-            explain.isAnalyze()
-                ? AnalyzedPlanPrinter.formatPlan(plan, execution.get(), scope)
-                : AnalyzedPlanPrinter.formatWithoutMetrics(plan));
+            executed == null
+                ? AnalyzedPlanPrinter.formatWithoutMetrics(plan)
+                : AnalyzedPlanPrinter.formatPlan(executed.getPlan().plan(), executed, scope));
+    if (replanner.getRestartCount() > 0 && !plan.hasHiddenCounters()) {
+      lines.add("Restarts with a new plan: " + replanner.getRestartCount());
+    }
     if (explain.isAnalyze()) {
       lines.add(
           String.format(Locale.ROOT, "Planning Time: %.3f ms", (plannedNanos - startNanos) / 1e6));

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.query.LocalEvaluator;
@@ -57,6 +58,9 @@ final class QueryRunner {
       Cancellation cancellation) {
     DescribedQuery last = described;
     described = null;
+    StatementScope planningScope =
+        scope.withPlanEvaluator(
+            new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans));
     PlannedQuery query =
         last != null
                 && last.statement() == statement
@@ -67,11 +71,12 @@ final class QueryRunner {
             : PlannedQuery.planClientQuery(
                 statement,
                 parameters,
-                scope.withPlanEvaluator(
-                    new PlanEvaluator(
-                        sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans)),
-                analysisCache);
-    DistributedPlan plan = query.distribute(query.logical().root(), scope);
+planningScope, analysisCache);
+    PlannedQuery restricted = query.restrictScans(planningScope);
+    Replanner replanner = new Replanner();
+    DistributedPlan plan =
+        replanner.distribute(
+            restricted, restricted.logical().root(), scope, next -> QueryResult.resolveSplits(next, scope));
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       List<List<ScalarValue>> rows =
           LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());
@@ -80,7 +85,7 @@ final class QueryRunner {
     transaction.getStatementPin().narrowTo(plan.listScannedVersions());
     copiedTables.addScans(plan);
     return QueryResult.startQuery(
-        sql, query.getColumns(), plan, WorkloadClass.INTERACTIVE, scope, cancellation);
+        sql, query.getColumns(), plan, replanner, WorkloadClass.INTERACTIVE, scope, cancellation);
   }
 
   /** Returns a number that changes with any relation or privilege. */

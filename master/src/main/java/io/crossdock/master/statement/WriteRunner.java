@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.master.statement.query.Replanner;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -111,7 +112,7 @@ public final class WriteRunner {
   /** Writes the rows of {@code buffer} and stages their commit. */
   public void writeRows(InsertBuffer buffer, StatementScope scope, Cancellation cancellation) {
     WritePlan plan = buffer.planWrite(services.context().ownership().generateJobId(), scope);
-    runWrite(buffer.getFirstStatement().sql(), plan, plan.job(), scope, cancellation);
+    runWrite(buffer.getFirstStatement().sql(), plan, plan.job(), new Replanner(), scope, cancellation);
   }
 
   public void discardInserts() {
@@ -134,14 +135,15 @@ public final class WriteRunner {
     StatementScope scope = firstScope.suspendCompaction(parsed.statement(), transaction);
     for (int attempt = 1; ; attempt++) {
       Stopwatch stopwatch = Stopwatch.createStarted();
-      Optional<WritePlan> planned = planWrite(parsed, parameters, scope, cancellation);
+      Replanner replanner = new Replanner();
+      Optional<WritePlan> planned = planWrite(parsed, parameters, scope, cancellation, replanner);
       if (planned.isEmpty()) {
         return "CREATE TABLE AS";
       }
       WritePlan plan = planned.get();
       try {
         WriteResult result =
-            runWrite(parsed.sql(), plan, plan.job(), scope, cancellation).getCompletion().join();
+            runWrite(parsed.sql(), plan, plan.job(), replanner, scope, cancellation).getCompletion().join();
         return plan.isSkipped(transaction.getView())
             ? "CREATE TABLE AS"
             : plan.formatCommandTag(result);
@@ -161,14 +163,14 @@ public final class WriteRunner {
       ParsedStatement parsed,
       List<Expression.Literal> parameters,
       StatementScope scope,
-      Cancellation cancellation) {
+      Cancellation cancellation, Replanner replanner) {
     return WritePlan.planWrite(
         services.context().ownership().generateJobId(),
         parsed,
         parameters,
         scope,
         cancellation,
-        copiedTables::addScans);
+        copiedTables::addScans, replanner);
   }
 
   /** Runs and stages {@code rewrite}, as a job whose statement is shown as {@code sql}. */
@@ -178,7 +180,7 @@ public final class WriteRunner {
         rewrite.planWrite(services.context().ownership().generateJobId(), scope, cancellation);
     long expectedRowCount = rewrite.countRows(scope);
     long rowCount =
-        runWrite(sql, plan, plan.job(), scope, cancellation)
+        runWrite(sql, plan, plan.job(), new Replanner(), scope, cancellation)
             .getCompletion()
             .join()
             .changedRowCount();
@@ -191,6 +193,7 @@ public final class WriteRunner {
       String sql,
       WritePlan plan,
       JobPlan jobPlan,
+      Replanner replanner,
       StatementScope scope,
       Cancellation cancellation) {
     copiedTables.addWrite(plan.job().plan(), plan.table().id());
@@ -213,6 +216,11 @@ public final class WriteRunner {
     boolean isRestarted = false;
     WriteResult result;
     try {
+      RunningJob next;
+      while ((next = replanner.restartIfMisestimated(tracked, job, job.getCompletion(), cancellation)) != null) {
+        job = next;
+        isRestarted = true;
+      }
       result = cancellation.waitFor(job.getCompletion());
     } catch (QueryException e) {
       if (e.getSqlState() != SqlState.DISK_FULL) {

@@ -131,6 +131,7 @@ public final class JobRegistry {
     private @Nullable QueryException cancellationError;
     private boolean isCommitting;
     private boolean isStep;
+    private int executionCount = 1;
 
     private TrackedJob(
         String jobId,
@@ -183,11 +184,22 @@ public final class JobRegistry {
         DemandQueue.Permit granted = waitForPermit(demandQueue.requestPermit(userName, demand));
         waitMillis(DEMAND_PROPAGATION_MILLIS);
         if (granted.isAloneOnDisk()) {
-          return submitJob(jobId + ".2", failed.getPlan(), granted);
+          return submitJob(jobId + "." + ++executionCount, failed.getPlan(), granted);
         }
         granted.close();
         waitMillis(ThreadLocalRandom.current().nextLong(4 * DEMAND_PROPAGATION_MILLIS));
       }
+    }
+
+    /** Stops {@code previous}, and runs {@code newPlan} under the same admission. Can block. */
+    public RunningJob restartWithPlan(RunningJob previous, JobPlan newPlan) {
+      running = null;
+      previous.release();
+      Optional.ofNullable(demandPermit).ifPresent(DemandQueue.Permit::close);
+      return submitJob(
+          jobId + "." + ++executionCount,
+          newPlan,
+          waitForPermit(requestResources(newPlan, workloadClass, userName)));
     }
 
     private void waitMillis(long durationMillis) {
@@ -220,7 +232,9 @@ public final class JobRegistry {
       // A client that reads its result slowly, or not at all, does not keep other jobs queued.
       CompletableFuture.anyOf(job.getCompletion(), job.getFirstClientWait())
           .whenComplete((_, _) -> {
-            permit.close();
+            if (running == job) {
+              permit.close();
+            }
             granted.close();
           });
       return job;

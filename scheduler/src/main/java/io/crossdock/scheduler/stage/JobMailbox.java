@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.crossdock.exchange.SegmentId;
@@ -39,6 +40,8 @@ final class JobMailbox implements RunningJob {
   private final Queue<Consumer<JobCoordinator>> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
   private final ReentrantLock lock = new ReentrantLock();
+  private Map<Integer, Long> watchedRowLimits = Map.of();
+  private CompletableFuture<Integer> oversizedStageId = new CompletableFuture<>();
 
   JobMailbox(
       JobSpec spec,
@@ -116,6 +119,7 @@ final class JobMailbox implements RunningJob {
           events.remove().accept(job);
         }
         job.updateStages();
+        checkOutputSizes();
       } catch (RuntimeException | AssertionError | StackOverflowError e) {
         LOGGER.error("The coordinator of job {} failed", getSpec().jobId(), e);
         job.endJob(QueryException.from(e), true);
@@ -127,6 +131,24 @@ final class JobMailbox implements RunningJob {
     if (job.isEnded()) {
       events.clear();
     }
+  }
+
+  private void checkOutputSizes() {
+    watchedRowLimits.forEach((stageId, limit) -> {
+      if (job.getStatistics().countOutputRows(stageId) > limit) {
+        oversizedStageId.complete(stageId);
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<Integer> watchOutputSizes(Map<Integer, Long> rowLimits) {
+    CompletableFuture<Integer> stageId = new CompletableFuture<>();
+    postEvent(_ -> {
+      watchedRowLimits = rowLimits;
+      oversizedStageId = stageId;
+    });
+    return stageId;
   }
 
   private <T> T callLocked(Supplier<T> action) {

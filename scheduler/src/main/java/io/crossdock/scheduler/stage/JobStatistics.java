@@ -43,6 +43,10 @@ final class JobStatistics {
     return cpuNanos;
   }
 
+  long countOutputRows(int stageId) {
+    return stageMetrics.get(stageId).outputRowCount();
+  }
+
   List<StageMetrics> getStageMetrics() {
     return List.copyOf(stageMetrics);
   }

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.Map;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.JobCounters;
@@ -29,6 +30,12 @@ public interface RunningJob {
 
   /** Completes when the job first has no task to run until its client reads more of the result. */
   CompletableFuture<?> getFirstClientWait();
+
+  /**
+   * Completes with the id of a stage once it has output more rows than {@code rowLimits} has for that
+   * id. It can remain incomplete when the job ends, and a later call replaces it.
+   */
+  CompletableFuture<Integer> watchOutputSizes(Map<Integer, Long> rowLimits);
 
   /** Makes the next request return other holders of a result segment, or a recomputed one. */
   void reportOutputLost(SegmentId segment);

@@ -1,5 +1,9 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.sql.optimizer.stage.NotInPartitioner;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.sql.optimizer.join.RangeJoinPartitioner;
+import io.crossdock.sql.optimizer.cost.FilterSampler;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -60,16 +64,20 @@ public final class Optimizer {
    * plan}, in order.
    */
   public DistributedPlan optimize(PlanNode plan) {
-    return optimize(plan, null);
+    return optimize(plan, null, new SizeFeedback());
   }
 
-  /** Like {@link #optimize(PlanNode)}, and reads the copies that {@code copyAdvisor} finds. */
-  public DistributedPlan optimize(PlanNode plan, @Nullable CopyAdvisor copyAdvisor) {
-    return PlanningGuard.runPhase(0, () -> planStages(plan, copyAdvisor));
+  /** Like {@link #optimize(PlanNode)}, and reads the copies that {@code copyAdvisor} finds. It applies the observations of {@code feedback}, and adds the plan's checks to it. */
+  public DistributedPlan optimize(PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
+    return PlanningGuard.runPhase(0, () -> planStages(plan, copyAdvisor, feedback));
   }
 
-  private DistributedPlan planStages(PlanNode plan, @Nullable CopyAdvisor copyAdvisor) {
-    CardinalityEstimator estimator = new CardinalityEstimator(scanPlanner, false);
+  private DistributedPlan planStages(PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
+    FilterSampler sampler =
+        settings.isEnabled(Rewrite.FILTER_SAMPLING) && dependsOnEstimates(plan)
+            ? new FilterSampler(scanPlanner, context)
+            : null;
+    CardinalityEstimator estimator = new CardinalityEstimator(scanPlanner, false, sampler, feedback);
     StagePlanner stagePlanner =
         new StagePlanner(scanPlanner, estimator, settings, idAllocator, copyAdvisor);
     PlanNode result =
@@ -104,7 +112,24 @@ public final class Optimizer {
                   subplan -> stagePlanner.planSharedStage(planOperators(subplan, estimator)))
               .shareSubplans(result);
     }
-    return planOperators(result, estimator);
+    result = planOperators(result, estimator);
+    CostModel costModel = new CostModel(settings);
+    if (settings.isEnabled(Rewrite.PARTITIONED_RANGE_JOIN)) {
+      result = new RangeJoinPartitioner(estimator, costModel, idAllocator).rewritePlan(result);
+    }
+    return settings.isEnabled(Rewrite.PARTITIONED_NOT_IN)
+        ? new NotInPartitioner(estimator, costModel, idAllocator, stagePlanner).rewritePlan(result)
+        : result;
+  }
+
+  /** Returns false if the plan only filters, limits or totals rows. */
+  private static boolean dependsOnEstimates(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Join _, PlanNode.Window _, PlanNode.Sort _ -> true;
+      case PlanNode.Aggregate aggregate when !aggregate.groupKeys().isEmpty() -> true;
+      case PlanNode.Limit(PlanNode.Sort sort, _, _) -> dependsOnEstimates(sort.input());
+      default -> node.getInputs().stream().anyMatch(Optimizer::dependsOnEstimates);
+    };
   }
 
   private PlanNode planOperators(PlanNode plan, CardinalityEstimator estimator) {

@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.DistributedPlan;
@@ -191,7 +192,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
             .root();
     DistributedPlan stages =
         new Optimizer(schema, idAllocator, context, settings)
-            .optimize(addRoot.apply(plan), copyAdvisor);
+            .optimize(addRoot.apply(plan), copyAdvisor, new SizeFeedback());
     return String.join("\n", PlanPrinter.formatPlan(stages)) + "\n";
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.dml;
 
+import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.statement.authorization.StatementAuthorizer;
 import io.crossdock.master.statement.query.LocalEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
@@ -145,7 +146,7 @@ public final class InsertBuffer {
                 .toList(),
             List.of());
     PlannedQuery query = new PlannedQuery(plan, firstQuery.ids(), false);
-    return WritePlan.buildPlan(writeId, WritePlan.Mode.APPEND, table, query, null, scope);
+    return WritePlan.buildPlan(writeId, WritePlan.Mode.APPEND, table, query, null, new Replanner(), scope);
   }
 
   /** Applies the column changes of other transactions to {@code values}, by field id. */

@@ -18,19 +18,17 @@ import java.util.Set;
 final class RowChangePlanner {
   private RowChangePlanner() {}
 
-  /** {@code rows} is a result of {@link io.crossdock.sql.api.SqlPlanner#planRowChange}. */
-  static JobPlan planJob(PlannedQuery rows, WriteTarget target, StatementScope scope) {
-    PlanNode input = rows.logical().root();
+  /** {@code input} is a result of {@link io.crossdock.sql.api.SqlPlanner#planRowChange}. */
+  static PlanNode createWrite(PlanNode input, WriteTarget target) {
     List<Column> columns = input.getOutputColumns();
     WriteTarget lineageTarget = target.withRowLineage();
     int storedCount = lineageTarget.columns().size();
-    PlanNode write =
+    return
         new PlanNode.TableWrite(
             input,
             lineageTarget,
             columns.subList(0, storedCount),
             PlanNode.ChangeColumns.of(columns.subList(storedCount, columns.size())));
-    return restrictSplits(scope.resolveSplits(rows.distribute(write, scope)));
   }
 
   /**
@@ -57,7 +55,7 @@ final class RowChangePlanner {
   }
 
   /** A file that statistics exclude from the search for changed rows is not rewritten. */
-  private static JobPlan restrictSplits(JobPlan job) {
+  static JobPlan restrictSplits(JobPlan job) {
     Set<String> searchedFiles = new HashSet<>();
     for (PlanNode.TableScan scan : job.listScans()) {
       if (!readsRewrittenFiles(scan)

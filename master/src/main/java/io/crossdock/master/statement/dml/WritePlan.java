@@ -1,5 +1,7 @@
 package io.crossdock.master.statement.dml;
 
+import java.util.function.Function;
+import io.crossdock.master.statement.query.Replanner;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.IcebergTable;
@@ -111,7 +113,7 @@ public record WritePlan(
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation) {
-    return planWrite(writeId, parsed, parameters, scope, cancellation, _ -> {});
+    return planWrite(writeId, parsed, parameters, scope, cancellation, _ -> {}, new Replanner());
   }
 
   /** {@code jobListener} receives the plan of each query that runs during the planning. */
@@ -121,7 +123,7 @@ public record WritePlan(
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation,
-      Consumer<DistributedPlan> jobListener) {
+      Consumer<DistributedPlan> jobListener, Replanner replanner) {
     Statement statement = parsed.statement();
     new StatementAuthorizer(scope).checkWrite(statement);
 
@@ -132,8 +134,7 @@ public record WritePlan(
               Mode.COPY,
               scope.getWritableTable(copy.table()),
               CopyStatements.planRows(copy, scope),
-              null,
-              scope));
+              null, replanner, scope));
     }
 
     StatementScope queryScope =
@@ -147,7 +148,7 @@ public record WritePlan(
               scope.getChangedTable(change),
               PlannedQuery.planStatement(change, parameters, queryScope).orElseThrow(),
               change.command(),
-              queryScope));
+replanner, queryScope));
     }
     if (statement instanceof Statement.Insert insert) {
       Relation table = scope.getWritableTable(insert.table());
@@ -160,7 +161,7 @@ public record WritePlan(
               table,
               query,
               null,
-              queryScope));
+replanner, queryScope));
     }
 
     Statement.CreateTableAs create = (Statement.CreateTableAs) statement;
@@ -176,7 +177,7 @@ public record WritePlan(
             ? Mode.CREATE_OR_REPLACE
             : create.ifNotExists() ? Mode.CREATE_IF_NOT_EXISTS : Mode.CREATE;
     try {
-      return Optional.of(buildPlan(writeId, mode, table, query, null, queryScope));
+      return Optional.of(buildPlan(writeId, mode, table, query, null, replanner, queryScope));
     } catch (RuntimeException e) {
       scope
           .services()
@@ -192,8 +193,9 @@ public record WritePlan(
       String writeId,
       Mode mode,
       Relation table,
-      PlannedQuery query,
+      PlannedQuery unrestricted,
       Statement.@Nullable RowCommand rowCommand,
+      Replanner replanner,
       StatementScope scope) {
     String location = requireNonNull(table.metadataLocation());
     // The write m-1-2-3 of master m-1 must not use the directory of checkpoint 3 of the sink m-1-2.
@@ -204,6 +206,7 @@ public record WritePlan(
             .tableStore()
             .loadTable(location)
             .createWriteTarget(writeId + ".write");
+    PlannedQuery query = unrestricted.restrictScans(scope);
     PlanNode input = query.logical().root();
     PlanEvaluator evaluator = scope.planEvaluator();
     String replacedLocation =
@@ -215,12 +218,13 @@ public record WritePlan(
     String readLocation = Objects.requireNonNullElse(replacedLocation, location);
     boolean hasAllScans = evaluator == null || !evaluator.hasScanned(readLocation);
     boolean readsTable = !hasAllScans || !RowChangePlanner.listScans(input, readLocation).isEmpty();
-    JobPlan job =
-        rowCommand != null
-            ? RowChangePlanner.planJob(query, target, scope)
-            : scope.resolveSplits(
-                query.distribute(
-                    new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope));
+    PlanNode write =
+        rowCommand == null
+            ? new PlanNode.TableWrite(input, target, input.getOutputColumns())
+            : RowChangePlanner.createWrite(input, target);
+    Function<DistributedPlan, JobPlan> resolver =
+        plan -> rowCommand == null ? scope.resolveSplits(plan) : RowChangePlanner.restrictSplits(scope.resolveSplits(plan));
+    JobPlan job = resolver.apply(replanner.distribute(query, write, scope, resolver));
     return new WritePlan(
         FORMAT_VERSION,
         writeId,

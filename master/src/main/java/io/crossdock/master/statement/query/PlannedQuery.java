@@ -1,5 +1,9 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.sql.optimizer.rule.SubqueryRanges;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
@@ -29,7 +33,7 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * The logical plan of the query within a statement. It can be distributed once.
+ * The logical plan of the query within a statement.
  *
  * @param isReusable whether planning again on the same metadata would give the same plan
  * @param hasHiddenRows see {@link DistributedPlan#hasHiddenRows}
@@ -127,10 +131,44 @@ public record PlannedQuery(
 
   /** {@code isExecuted} is false for a plan that is only displayed. */
   public DistributedPlan distribute(PlanNode root, StatementScope scope, boolean isExecuted) {
-    return optimizePlan(root, scope, isExecuted).withHiddenInputs(hasHiddenRows, hasHiddenScans);
+    return distribute(root, scope, isExecuted, new SizeFeedback());
   }
 
-  private DistributedPlan optimizePlan(PlanNode root, StatementScope scope, boolean isExecuted) {
+  DistributedPlan distribute(PlanNode root, StatementScope scope, boolean isExecuted, SizeFeedback feedback) {
+    return optimizePlan(root, scope, isExecuted, feedback).withHiddenInputs(hasHiddenRows, hasHiddenScans);
+  }
+
+  /**
+   * Returns this query with {@link SubqueryRanges}, which are valid only for its table versions.
+   * Runs their queries with the evaluator of {@code scope}.
+   */
+  public PlannedQuery restrictScans(StatementScope scope) {
+    PlanEvaluator evaluator = scope.planEvaluator();
+    if (evaluator == null || scope.settings().getDisabledRewrites().contains(Rewrite.SUBQUERY_RANGES)) {
+      return this;
+    }
+    SubqueryRanges ranges =
+        new SubqueryRanges(
+            scope.getScanPlanner(),
+            ids,
+            scope.getEvaluationContext(),
+            query -> {
+              List<ScalarValue> row = new ArrayList<>();
+              evaluator.evaluatePlan(query, ids, scope, row::addAll);
+              return row;
+            });
+    PlanNode root = PlanningGuard.runPhase(0, () -> ranges.restrictScans(logical.root()));
+    return root == logical.root()
+        ? this
+        : new PlannedQuery(
+            new LogicalPlan(root, logical.fields(), logical.parameterTypes(), logical.modifiers()),
+            ids,
+            false,
+            hasHiddenRows || evaluator.hasHiddenRows(),
+            hasHiddenScans);
+  }
+
+  private DistributedPlan optimizePlan(PlanNode root, StatementScope scope, boolean isExecuted, SizeFeedback feedback) {
     List<LiveWorker> workers = scope.services().context().membership().getLiveWorkers();
     Set<Rewrite> disabledRewrites = new HashSet<>(scope.settings().getDisabledRewrites());
     if (hasHiddenScans) {
@@ -148,14 +186,14 @@ public record PlannedQuery(
     ScanPlanner scanPlanner = scope.getScanPlanner();
     Optimizer optimizer = new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
     if (!FeatureFlag.BUCKETED_COPIES.isEnabled()) {
-      return optimizer.optimize(root);
+      return optimizer.optimize(root, null, feedback);
     }
     CopyRequests copies =
         new CopyRequests(
             scope.services().derivedCatalog(),
             scope.getEvaluationContext(),
             scope.settings().getSizeEstimateFactor());
-    DistributedPlan plan = optimizer.optimize(root, copies);
+    DistributedPlan plan = optimizer.optimize(root, copies, feedback);
     if (isExecuted) {
       copies.publishDemands();
     }

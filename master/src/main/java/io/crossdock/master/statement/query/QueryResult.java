@@ -36,6 +36,7 @@ public final class QueryResult implements StatementResult {
   private final List<ResultColumn> columns;
   private final List<DataType> types;
   private final TrackedJob tracked;
+  private final Replanner replanner;
   private RunningJob job;
   private final SegmentClient segments;
   private final Cancellation cancellation;
@@ -65,12 +66,14 @@ public final class QueryResult implements StatementResult {
       List<ResultColumn> columns,
       List<DataType> types,
       TrackedJob tracked,
+      Replanner replanner,
       RunningJob job,
       SegmentClient segments,
       Cancellation cancellation) {
     this.columns = columns;
     this.types = types;
     this.tracked = tracked;
+    this.replanner = replanner;
     this.job = job;
     this.segments = segments;
     this.cancellation = cancellation;
@@ -81,14 +84,12 @@ public final class QueryResult implements StatementResult {
       String sql,
       List<ResultColumn> columns,
       DistributedPlan plan,
+      Replanner replanner,
       WorkloadClass defaultClass,
       StatementScope scope,
       Cancellation cancellation) {
     StatementServices services = scope.services();
-    JobPlan jobPlan =
-        scope
-            .resolveSplits(plan)
-            .narrowOnlyScan(services.context().tableStore().getRowGroupSelector()::selectSplits);
+    JobPlan jobPlan = resolveSplits(plan, scope);
     TrackedJob tracked =
         services
             .jobs()
@@ -111,6 +112,7 @@ public final class QueryResult implements StatementResult {
           columns,
           plan.getRootStage().root().getOutputTypes(),
           tracked,
+          replanner,
           job,
           services.segments(),
           cancellation);
@@ -118,6 +120,12 @@ public final class QueryResult implements StatementResult {
       tracked.finish(QueryException.from(e));
       throw e;
     }
+  }
+
+  public static JobPlan resolveSplits(DistributedPlan plan, StatementScope scope) {
+    return scope
+        .resolveSplits(plan)
+        .narrowOnlyScan(scope.services().context().tableStore().getRowGroupSelector()::selectSplits);
   }
 
   public RunningJob getJob() {
@@ -240,7 +248,15 @@ public final class QueryResult implements StatementResult {
     boolean isFirstRequest = canRestart;
     canRestart = false;
     try {
-      return cancellation.waitFor(job.requestNextOutput(hasReadSegment));
+      while (true) {
+        CompletableFuture<Optional<SegmentRef>> output = job.requestNextOutput(hasReadSegment);
+        RunningJob next =
+            isFirstRequest ? replanner.restartIfMisestimated(tracked, job, output, cancellation) : null;
+        if (next == null) {
+          return cancellation.waitFor(output);
+        }
+        job = next;
+      }
     } catch (QueryException e) {
       if (!isFirstRequest || e.getSqlState() != SqlState.DISK_FULL) {
         throw e;

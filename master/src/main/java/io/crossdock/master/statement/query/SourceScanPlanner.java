@@ -1,5 +1,7 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.vector.RowBatch;
+import io.crossdock.plan.table.TableColumn;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -57,6 +59,26 @@ record SourceScanPlanner(
                     ScalarValue.ofNull(),
                     ScalarValue.ofNull())));
     return new TableStatistics(scaleCount(actual.rowCount()), columns);
+  }
+
+  @Override
+  public List<RowBatch> getSample(ScanSource source, List<TableColumn> columns) {
+    return source instanceof ScanSource.IcebergTable table
+        ? files.getSamples().getSample(files.loadTable(table.metadataLocation()), columns)
+        : List.of();
+  }
+
+  @Override
+  public double estimateValueBytes(ScanSource source, TableColumn column) {
+    return source instanceof ScanSource.IcebergTable table
+        ? files.getSamples().estimateValueBytes(files.loadTable(table.metadataLocation()), column)
+        : 0;
+  }
+
+  @Override
+  public boolean isClustered(PlanNode.TableScan scan, Column key) {
+    return scan.source() instanceof ScanSource.IcebergTable table
+        && files.loadTable(table.metadataLocation()).isClustered(scan, key);
   }
 
   @Override

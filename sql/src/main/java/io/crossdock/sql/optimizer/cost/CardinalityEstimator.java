@@ -1,5 +1,8 @@
 package io.crossdock.sql.optimizer.cost;
 
+import io.crossdock.vector.PhysicalType;
+import java.util.function.DoubleSupplier;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -45,6 +48,7 @@ public final class CardinalityEstimator {
   private static final double BOUNDED_TOPIC_ROW_COUNT = 1e7;
   private static final double UNBOUNDED_ROW_COUNT = 1e24;
   private static final double FILE_ROW_COUNT = 4e6;
+  private static final double MAX_ASSUMED_VALUE_BYTES = 64;
 
   private final ScanPlanner scanPlanner;
   private final boolean isStream;
@@ -54,7 +58,20 @@ public final class CardinalityEstimator {
   private final Map<ScanSource, TableStatistics> statistics = new HashMap<>();
   private final Map<Column, Range<Long>> knownRanges = new HashMap<>();
 
+  /** The mean widths of tables' variable-width columns, which can need a read. */
+  private final Map<Column, DoubleSupplier> valueBytes = new HashMap<>();
+
+  private final @Nullable FilterSampler sampler;
+  private final SizeFeedback feedback;
+
   public CardinalityEstimator(ScanPlanner scanPlanner, boolean isStream) {
+    this(scanPlanner, isStream, null, new SizeFeedback());
+  }
+
+  public CardinalityEstimator(
+      ScanPlanner scanPlanner, boolean isStream, @Nullable FilterSampler sampler, SizeFeedback feedback) {
+    this.sampler = sampler;
+    this.feedback = feedback;
     this.scanPlanner = scanPlanner;
     this.isStream = isStream;
   }
@@ -64,11 +81,33 @@ public final class CardinalityEstimator {
   }
 
   public double getByteCount(PlanNode node) {
-    return getRowCount(node) * getRowBytes(node);
+    return getRowCount(node) * measureRowBytes(node);
   }
 
   public CostModel.InputSize getSize(PlanNode node) {
-    return new CostModel.InputSize(getRowCount(node), getRowBytes(node));
+    return new CostModel.InputSize(getRowCount(node), measureRowBytes(node));
+  }
+
+  public SizeFeedback getFeedback() {
+    return feedback;
+  }
+
+  /** Like {@link #getRowBytes}, with the widths of long values. Requires the node's estimate. */
+  private double measureRowBytes(PlanNode node) {
+    double byteCount = getRowBytes(node);
+    for (Column column : node.getOutputColumns()) {
+      DoubleSupplier width = valueBytes.get(column);
+      if (width != null) {
+        byteCount += Math.max(0, width.getAsDouble() - MAX_ASSUMED_VALUE_BYTES);
+      }
+    }
+    return byteCount;
+  }
+
+  private double getCorrection(PlanNode node) {
+    return feedback.hasObservations()
+        ? feedback.getFactor(SubplanKey.of(node), node.getInputs().stream().map(SubplanKey::of).toList())
+        : 1;
   }
 
   /** Records the estimate of a node from which it cannot be derived, such as an exchange read. */
@@ -98,7 +137,7 @@ public final class CardinalityEstimator {
             case LONG, DOUBLE -> 8;
             case INT128 -> 16;
             case BYTES -> 28;
-            case ARRAY, ROW -> 64;
+            case ARRAY, ROW -> MAX_ASSUMED_VALUE_BYTES;
           };
     }
     return byteCount;
@@ -144,6 +183,9 @@ public final class CardinalityEstimator {
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
       estimate = computeEstimate(node);
+      if (feedback.hasObservations() && !(node instanceof TableScan)) {
+        estimate = estimate.withRowCount(estimate.rowCount() * getCorrection(node));
+      }
       estimates.put(node, estimate);
     }
     return estimate;
@@ -235,6 +277,12 @@ public final class CardinalityEstimator {
             ColumnEstimate.ofDomain(Math.ceil(rowCount / FILE_ROW_COUNT), rowCount));
         continue;
       }
+      DataType type = column.column().type();
+      if (!isStream && (type.isNested() || type.getPhysicalType() == PhysicalType.BYTES)) {
+        valueBytes.computeIfAbsent(
+            column.column(),
+            _ -> Suppliers.memoize(() -> scanPlanner.estimateValueBytes(scan.source(), column.source()))::get);
+      }
       TableStatistics.ColumnStatistics known =
           hasStatistics && !column.source().isMetadata()
               ? getStatistics(scan.source()).columns().get(column.source().name())
@@ -249,9 +297,11 @@ public final class CardinalityEstimator {
                   scan.source() instanceof ScanSource.Kafka ? 1000 : rowCount, rowCount));
     }
     tableEstimates.putAll(columns);
-    Estimate filtered =
-        FilterEstimator.applyConjuncts(
-            new Estimate(rowCount, columns), Expressions.splitConjuncts(scan.filter()));
+    Estimate table = new Estimate(rowCount, columns);
+    Estimate assumed = FilterEstimator.applyConjuncts(table, Expressions.splitConjuncts(scan.filter()));
+    double filteredCount =
+        sampler == null ? assumed.rowCount() : sampler.correctRowCount(scan, table, assumed.rowCount());
+    Estimate filtered = assumed.withRowCount(Math.min(rowCount, filteredCount * getCorrection(scan)));
     ColumnEstimate.Origin origin = new ColumnEstimate.Origin(scan.scanId(), filtered.rowCount());
     filtered
         .columns()

@@ -1,5 +1,7 @@
 package io.crossdock.sql.optimizer.join;
 
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.sql.optimizer.cost.SubplanKey;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Comparison;
@@ -48,6 +50,8 @@ final class JoinOrderEnumerator {
   private record Operand(BitSet inputs, ColumnEstimate estimate) {}
 
   private final CostModel costModel;
+  private final SizeFeedback feedback;
+  private final List<SubplanKey> inputKeys;
   private final List<JoinTree> leaves = new ArrayList<>();
   private final Map<Column, Integer> inputIndexes = new HashMap<>();
   private final BitSet largeInputs = new BitSet();
@@ -63,6 +67,8 @@ final class JoinOrderEnumerator {
       List<Set<Column>> classes,
       List<Expression> conjuncts) {
     this.costModel = costModel;
+    feedback = estimator.getFeedback();
+    inputKeys = feedback.hasObservations() ? inputs.stream().map(SubplanKey::of).toList() : List.of();
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (PlanNode input : inputs) {
       locallyScannedInputs.set(leaves.size(), estimator.isScannedLocally(input, costModel));
@@ -214,8 +220,16 @@ final class JoinOrderEnumerator {
         selectivity *= edge.selectivity();
       }
     }
-    double candidateCount = Math.clamp(keys.getMatchCount(), 1, 1e60);
+    double correction =
+        feedback.hasObservations()
+            ? feedback.getFactor(getKey(inputs), List.of(getKey(first.inputs()), getKey(second.inputs())))
+            : 1;
+    double candidateCount = Math.clamp(keys.getMatchCount() * correction, 1, 1e60);
     return new Matches(hasKeys, candidateCount, Math.max(1, candidateCount * selectivity));
+  }
+
+  private SubplanKey getKey(BitSet inputs) {
+    return SubplanKey.combineKeys(inputs.stream().mapToObj(inputKeys::get).toList());
   }
 
   private static @Nullable ColumnEstimate findSmallestDomain(

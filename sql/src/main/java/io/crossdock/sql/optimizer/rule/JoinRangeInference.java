@@ -53,11 +53,7 @@ public record JoinRangeInference(ScanPlanner scanPlanner, CardinalityEstimator e
   }
 
   private Join restrictKey(Join join, Column key, Column otherKey) {
-    boolean isLeft = join.left().getOutputColumns().contains(key);
-    if (!(isLeft ? DROPS_UNMATCHED_LEFT_ROWS : DROPS_UNMATCHED_RIGHT_ROWS).contains(join.type())) {
-      return join;
-    }
-    TableScan scan = findScanInInputs(join, key);
+    TableScan scan = findRestrictableScan(join, key);
     TableScan otherScan = findScanInInputs(join, otherKey);
     if (scan == null || otherScan == null || estimator.getRowCount(scan) < MIN_ROW_COUNT) {
       return join;
@@ -88,6 +84,14 @@ public record JoinRangeInference(ScanPlanner scanPlanner, CardinalityEstimator e
                     Plans.concatenate(Expressions.splitConjuncts(scan.filter()), bounds)),
                 scan.outputs(),
                 scan.isReplicated()));
+  }
+
+  /** Returns the scan of {@code key} if its rows without a match have no effect on {@code join}. */
+  static @Nullable TableScan findRestrictableScan(Join join, Column key) {
+    boolean isLeft = join.left().getOutputColumns().contains(key);
+    return (isLeft ? DROPS_UNMATCHED_LEFT_ROWS : DROPS_UNMATCHED_RIGHT_ROWS).contains(join.type())
+        ? findScanInInputs(join, key)
+        : null;
   }
 
   private double estimateSelectivity(TableScan scan, Column key, KeyRange range) {

@@ -1,5 +1,7 @@
 package io.crossdock.sql.optimizer.stage;
 
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.sql.optimizer.cost.SubplanKey;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -66,6 +68,7 @@ public final class StagePlanner {
   /** A shared stage with more rows is partitioned, so that several tasks can read it. */
   private static final double MAX_GATHERED_ROW_COUNT = 10_000;
 
+  private static final double MIN_CHECKED_ROW_COUNT = 50_000;
   private static final int MIN_CORE_COUNT_FOR_PARTIAL_SORT = 8;
 
   private final CardinalityEstimator estimator;
@@ -369,13 +372,36 @@ public final class StagePlanner {
   }
 
   private Fragment exchangeStates(Fragment states, List<Column> keys, Aggregate aggregate) {
-    return stages.addExchange(
+    Fragment reader = stages.addExchange(
         states,
         prefersSingleFinalStep(aggregate) ? List.of() : keys,
         Math.min(
                 estimator.getRowCount(aggregate.input()) * (aggregate.step().readsStates() ? 4 : 1),
                 Math.max(4, settings.workerCount() / 4) * estimator.getRowCount(aggregate))
             * CardinalityEstimator.getRowBytes(states.root()));
+    return !keys.isEmpty() && reader.distribution() == Distribution.SINGLE
+        ? checkSize(reader, aggregate, estimateStates(aggregate))
+        : reader;
+  }
+
+  /** Returns a fragment that reads all rows of {@code input}, which computes {@code logicalNode}. */
+  private Fragment readAllRows(Fragment input, PlanNode logicalNode, double byteCount) {
+    return checkSize(stages.addExchange(input, List.of(), byteCount), logicalNode, estimator.getSize(logicalNode));
+  }
+
+  /** Records that the plan relies on a low {@code size} of the stage that {@code reader} reads. */
+  private Fragment checkSize(Fragment reader, PlanNode logicalNode, InputSize size) {
+    if (estimator.countScannedRows(logicalNode) >= MIN_CHECKED_ROW_COUNT) {
+      estimator
+          .getFeedback()
+          .addCheck(
+              new SizeFeedback.SizeCheck(
+                  ((ExchangeRead) reader.root()).stageId(),
+                  SubplanKey.of(logicalNode),
+                  size.rowCount(),
+                  costModel.getMaxBroadcastRowCount(size.rowBytes())));
+    }
+    return reader;
   }
 
   private InputSize estimateStates(Aggregate aggregate) {
@@ -412,7 +438,7 @@ public final class StagePlanner {
                 costModel,
                 idAllocator,
                 join,
-                () -> (ExchangeRead) buildStage.get().root())
+                () -> (ExchangeRead) checkSize(buildStage.get(), join.right(), estimator.getSize(join.right())).root())
             .reduceProbe();
     return reduced == join.left()
         ? distributeJoin(join, planNode(reduced), build)
@@ -543,7 +569,7 @@ public final class StagePlanner {
             idAllocator.createScanId(),
             new ScanSource.Series(0, 1, 1),
             List.of(new PlanNode.ScanColumn(value, TableColumn.of(value.name(), value.type()))));
-    PlanNode rows = stages.addExchange(input, List.of(), 0).root();
+    PlanNode rows = readAllRows(input, logicalNode, 0).root();
     return new Fragment(
         new Join(
             JoinType.INNER, oneRow, rows, List.of(), null, null, rows.getOutputColumns(), true),
@@ -565,8 +591,11 @@ public final class StagePlanner {
     }
     InputSize size = estimator.getSize(logicalNode);
     Fragment aligned = alignGroups(input, keys, size, size);
-    return aligned.isGroupedBy(keys)
-        ? aligned
+    if (aligned.isGroupedBy(keys)) {
+      return aligned;
+    }
+    return keys.isEmpty()
+        ? readAllRows(input, logicalNode, estimator.getByteCount(logicalNode))
         : stages.addExchange(input, keys, estimator.getByteCount(logicalNode));
   }
 
@@ -621,7 +650,7 @@ public final class StagePlanner {
             && !Determinism.isIndeterminate(root)
             && costModel.prefersLocalScan(
                 estimator.countScannedRows(root), estimator.getSize(logicalNode));
-    return isLocal ? replicateScans(root) : stages.addExchange(input, List.of(), 0).root();
+    return isLocal ? replicateScans(root) : readAllRows(input, logicalNode, 0).root();
   }
 
   /** Runs a fragment that scans few rows as one task, which saves the stage of an exchange. */

@@ -1,0 +1,149 @@
+package io.crossdock.master.statement.query;
+
+import java.util.HashMap;
+import io.crossdock.plan.PlanNode;
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import static java.util.Objects.requireNonNull;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.scheduler.stage.JobPlan;
+import org.jspecify.annotations.Nullable;
+import io.crossdock.metadata.Cancellation;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.sql.optimizer.settings.Rewrite;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.scheduler.stage.RunningJob;
+import java.util.Set;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
+import io.crossdock.vector.QueryException;
+import io.crossdock.sql.optimizer.cost.SubplanKey;
+import com.google.common.collect.Maps;
+import io.crossdock.sql.optimizer.cost.SizeFeedback.SizeCheck;
+/**
+ * Starts a statement again with another plan when a stage that is broadcast, or read by one task,
+ * turns out far larger than estimated. Each plan is a job of its own on the same snapshot, so no
+ * retry depends on the decision. See journal/wrong-estimates.md. Not thread-safe.
+ */
+public final class Replanner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replanner.class);
+  private static final int MAX_RESTART_COUNT = 3;
+  private static final double MIN_ERROR_FACTOR = 4;
+
+  /** One core hashes fewer rows in about the time that a restart takes. */
+  private static final double MIN_ROW_COUNT = 300_000;
+
+  /** The time for which one core hashes or sorts a row while the others wait. */
+  private static final double NANOS_PER_ROW = 100;
+
+  /** For rows that exceed the memory, which every driver then spills and reads again. */
+  private static final double NANOS_PER_SPILLED_ROW = 1000;
+
+  private record Input(
+      PlannedQuery query, PlanNode root, StatementScope scope, Function<DistributedPlan, JobPlan> resolver) {}
+
+  private @Nullable Input input;
+  private SizeFeedback feedback = new SizeFeedback();
+  private int restartCount;
+
+  /**
+   * Returns the first plan, like {@link PlannedQuery#distribute}.
+   *
+   * @param resolver turns a later plan into its job
+   */
+  public DistributedPlan distribute(
+      PlannedQuery query, PlanNode root, StatementScope scope, Function<DistributedPlan, JobPlan> resolver) {
+    input = new Input(query, root, scope, resolver);
+    feedback = new SizeFeedback();
+    restartCount = 0;
+    return query.distribute(root, scope, true, feedback);
+  }
+
+  public int getRestartCount() {
+    return restartCount;
+  }
+
+  /**
+   * Waits for {@code result}, a future of {@code job}, of which the caller has used no output.
+   * Returns null if {@code job} continues, and otherwise the job that has replaced it.
+   */
+  public @Nullable RunningJob restartIfMisestimated(
+      TrackedJob tracked, RunningJob job, CompletableFuture<?> result, Cancellation cancellation) {
+    Input planned = input;
+    if (planned == null
+        || restartCount == MAX_RESTART_COUNT
+        || planned.scope.settings().getDisabledRewrites().contains(Rewrite.REPLANNING)) {
+      return null;
+    }
+    Map<Integer, SizeCheck> checks = listChecks(planned.root);
+    double sizeFactor = job.getPlan().sizeFactor();
+    Map<Integer, Long> rowLimits =
+        new HashMap<>(
+            Maps.transformValues(
+                checks,
+                check ->
+                    (long)
+                        (Math.max(
+                                MIN_ERROR_FACTOR * check.estimatedRowCount(),
+                                Math.min(MIN_ROW_COUNT, check.maxRowCount()))
+                            / sizeFactor)));
+    while (!rowLimits.isEmpty()) {
+      CompletableFuture<Integer> oversized = job.watchOutputSizes(Map.copyOf(rowLimits));
+      cancellation.waitFor(CompletableFuture.anyOf(oversized, result.exceptionally(_ -> null)));
+      if (result.isDone()) {
+        break;
+      }
+      int stageId = oversized.join();
+      long rowCount = job.getStageMetrics().get(stageId).outputRowCount();
+      JobPlan next = tryReplan(planned, job, requireNonNull(checks.get(stageId)), (double) rowCount * sizeFactor);
+      if (next != null && !result.isDone()) {
+        restartCount++;
+        return tracked.restartWithPlan(job, next);
+      }
+      rowLimits.put(stageId, rowCount + rowCount / 2);
+    }
+    return null;
+  }
+
+  /** Returns the checks by stage id. A scan that the optimizer adds has another id in each plan. */
+  private Map<Integer, SizeCheck> listChecks(PlanNode root) {
+    Map<Integer, SizeCheck> checks = new HashMap<>();
+    if (!feedback.listChecks().isEmpty()) {
+      Set<Integer> scanIds = SubplanKey.of(root).scanIds();
+      feedback.listChecks().stream()
+          .filter(check -> scanIds.containsAll(check.key().scanIds()))
+          .forEach(check -> checks.put(check.stageId(), check));
+    }
+    return checks;
+  }
+
+  /** Returns null unless a plan without the checked exchange would save more than a restart costs. */
+  private @Nullable JobPlan tryReplan(Input planned, RunningJob job, SizeCheck check, double rowCount) {
+    int coreCount =
+        planned.scope.services().context().membership().getLiveWorkers().stream()
+            .mapToInt(LiveWorker::coreCount)
+            .sum();
+    double lostNanos = (double) TimeUnit.MILLISECONDS.toNanos(job.getCounters().cpuMs()) / Math.max(1, coreCount);
+    if (rowCount * (rowCount > check.maxRowCount() ? NANOS_PER_SPILLED_ROW : NANOS_PER_ROW) < lostNanos) {
+      return null;
+    }
+    SizeFeedback next = feedback.withObservation(check, rowCount);
+    try {
+      DistributedPlan plan = planned.query.distribute(planned.root, planned.scope, false, next);
+      // The statement's pin protects only the table versions of its first plan.
+      if (next.listChecks().stream().anyMatch(other -> other.key().equals(check.key()))
+          || !job.getPlan().plan().listScannedVersions().containsAll(plan.listScannedVersions())) {
+        return null;
+      }
+      JobPlan resolved = planned.resolver.apply(plan);
+      feedback = next;
+      return resolved;
+    } catch (QueryException e) {
+      LOGGER.info("A job keeps its plan, because planning it again failed: {}", e.getLoggedMessage());
+      return null;
+    }
+  }
+}
