@@ -79,8 +79,12 @@ class WrongEstimateTest {
   }
 
   @Test
-  void samplesCorrelatedFilters() {
+  void samplesCorrelatedFilters() throws InterruptedException {
     String query = "SELECT count(*) FROM events e JOIN shipments s ON e.shipment_id = s.id WHERE " + COMMON_SHIPMENTS;
+    // A plan waits for the sample only for a limited time.
+    while (explainQuery(query).contains("broadcast")) {
+      Thread.sleep(100);
+    }
     assertThat(explainQuery(query.replace("'DE'", "'C5'"))).contains("broadcast");
     assertThat(checkRewrite("filter_sampling", query)).doesNotContain("broadcast");
     assertThat(explainQuery(query)).contains("broadcast");

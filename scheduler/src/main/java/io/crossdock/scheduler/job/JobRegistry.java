@@ -132,6 +132,7 @@ public final class JobRegistry {
     private boolean isCommitting;
     private boolean isStep;
     private int executionCount = 1;
+    private volatile JobCounters replacedCounters = JobCounters.ZERO;
 
     private TrackedJob(
         String jobId,
@@ -195,6 +196,7 @@ public final class JobRegistry {
     public RunningJob restartWithPlan(RunningJob previous, JobPlan newPlan) {
       running = null;
       previous.release();
+      replacedCounters = replacedCounters.addCounters(previous.getCounters());
       Optional.ofNullable(demandPermit).ifPresent(DemandQueue.Permit::close);
       return submitJob(
           jobId + "." + ++executionCount,
@@ -327,7 +329,7 @@ public final class JobRegistry {
           submittedAt,
           Duration.between(submittedAt, Objects.requireNonNullElse(startedAt, now)).toMillis(),
           Duration.between(submittedAt, now).toMillis(),
-          job == null ? JobCounters.ZERO : job.getCounters(),
+          job == null ? replacedCounters : replacedCounters.addCounters(job.getCounters()),
           roleId,
           tableKeys);
     }
@@ -456,7 +458,7 @@ public final class JobRegistry {
     RunQueries run = RunQueries.CURRENT.isBound() ? RunQueries.CURRENT.get() : null;
     Optional<String> statementId = history.findStatementId(cancellation);
     Optional<String> prefix = run == null ? statementId : Optional.of(run.runId);
-    String executionId = prefix.map(id -> id + "." + jobId).orElse(jobId);
+    String executionId = prefix.filter(id -> !id.equals(jobId)).map(id -> id + "." + jobId).orElse(jobId);
     TrackedJob job =
         new TrackedJob(
             executionId,
@@ -474,6 +476,11 @@ public final class JobRegistry {
       run.latest = job;
     }
     return job;
+  }
+
+  /** Returns the id of the row that {@link #trackPlanning} has added, which no job has had yet. */
+  public Optional<String> findStatementId(Cancellation cancellation) {
+    return history.findStatementId(cancellation);
   }
 
   /** Lists a query that has failed outside a job, unless one of its jobs reports the outcome. */

@@ -134,8 +134,7 @@ public final class PlanEvaluator {
     scannedVersions.addAll(plan.listScannedVersions());
     jobListener.accept(plan);
     try (QueryResult result =
-        QueryResult.startQuery(sql, List.of(), plan, new Replanner(), defaultClass, scope, cancellation)) {
-      result.markAsStep();
+        QueryResult.startStep(sql, plan, defaultClass, scope, cancellation)) {
       for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
           int index = row;

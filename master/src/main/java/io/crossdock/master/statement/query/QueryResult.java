@@ -88,13 +88,37 @@ public final class QueryResult implements StatementResult {
       WorkloadClass defaultClass,
       StatementScope scope,
       Cancellation cancellation) {
+    // The stages of the job then have the id of the statement's row in system.jobs.
+    String jobId =
+        scope.services().jobs().findStatementId(cancellation).orElseGet(scope.services().context().ownership()::generateJobId);
+    return startJob(jobId, sql, columns, plan, replanner, defaultClass, scope, cancellation);
+  }
+
+  /** Starts a job after which the statement continues; see {@link TrackedJob#markAsStep}. */
+  static QueryResult startStep(
+      String sql, DistributedPlan plan, WorkloadClass defaultClass, StatementScope scope, Cancellation cancellation) {
+    String jobId = scope.services().context().ownership().generateJobId();
+    QueryResult result = startJob(jobId, sql, List.of(), plan, new Replanner(), defaultClass, scope, cancellation);
+    result.tracked.markAsStep();
+    return result;
+  }
+
+  private static QueryResult startJob(
+      String jobId,
+      String sql,
+      List<ResultColumn> columns,
+      DistributedPlan plan,
+      Replanner replanner,
+      WorkloadClass defaultClass,
+      StatementScope scope,
+      Cancellation cancellation) {
     StatementServices services = scope.services();
     JobPlan jobPlan = resolveSplits(plan, scope);
     TrackedJob tracked =
         services
             .jobs()
             .enqueueJob(
-                services.context().ownership().generateJobId(),
+jobId,
                 scope.settings().getWorkloadClass(defaultClass),
                 scope.userName(),
                 scope.getRoleId(),
@@ -285,10 +309,5 @@ public final class QueryResult implements StatementResult {
     returnedRows.reset(false);
     tracked.finish(
         new QueryException(SqlState.QUERY_CANCELED, "the result was closed before its end"));
-  }
-
-  /** See {@link TrackedJob#markAsStep}. */
-  void markAsStep() {
-    tracked.markAsStep();
   }
 }

@@ -221,7 +221,7 @@ public final class SubqueryRanges {
 
   private PlanNode addBounds(PlanNode node) {
     return node instanceof TableScan scan
-        ? Plans.addFilter(scan, boundsByScanId.getOrDefault(scan.scanId(), List.of()))
+        ? Plans.addFilter(scan, boundsByScanId.getOrDefault(scan.scanId(), List.of()).stream().filter(bound -> Plans.readsOnly(bound, scan.outputs())).toList())
         : Plans.mapChangedInputs(node, this::addBounds);
   }
 }
