@@ -110,10 +110,12 @@ final class OptimizerTest {
   }
 
   @Test
-  void broadcastsTheSubqueryOfNotInBecauseOfNulls() {
+  void broadcastsOnlyTheCountsOfALargeNotInSubquery() {
     assertThat(
             explainQuery(
                 "SELECT event_id FROM shipment_events WHERE shipment_id NOT IN (SELECT shipment_id FROM route_plans)"))
+        .contains("HashJoin mark on", "Aggregate final by []: count(), count(shipment_id)");
+    assertThat(explainQuery("SELECT event_id FROM shipment_events WHERE hub_id NOT IN (SELECT hub_id FROM hubs)"))
         .contains("HashJoin mark broadcast");
     assertThat(
             explainQuery(
@@ -207,7 +209,7 @@ final class OptimizerTest {
         "SELECT name FROM customers WHERE customer_id NOT IN (SELECT %s FROM shipment_events)";
     assertThat(explainQuery(query.formatted("customer_id")))
         .contains("Aggregate partial by [customer_id]");
-    assertThat(explainQuery(query.formatted("event_id"))).doesNotContain("Aggregate");
+    assertThat(explainQuery(query.formatted("event_id"))).doesNotContain("by [event_id]");
   }
 
   @Test
