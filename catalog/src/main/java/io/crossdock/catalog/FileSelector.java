@@ -14,6 +14,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
@@ -63,15 +65,21 @@ final class FileSelector {
     return selected;
   }
 
-  /** See {@link io.crossdock.plan.ScanPlanner#listKeyBounds}. */
-  List<KeyBounds> listKeyBounds(Column key) {
-    NestedField field = fields.get(key);
+  /** Returns null unless {@code key} is a stored integer, date or timestamp column. */
+  @Nullable NestedField findIntegerField(Column key) {
     TypeKind kind = key.type().kind();
-    if (field == null
-        || !(key.type().isInteger()
+    return key.type().isInteger()
             || kind == TypeKind.DATE
             || kind == TypeKind.TIMESTAMP
-            || kind == TypeKind.TIMESTAMPTZ)) {
+            || kind == TypeKind.TIMESTAMPTZ
+        ? fields.get(key)
+        : null;
+  }
+
+  /** See {@link io.crossdock.plan.ScanPlanner#listKeyBounds}. */
+  List<KeyBounds> listKeyBounds(Column key) {
+    NestedField field = findIntegerField(key);
+    if (field == null) {
       return List.of();
     }
     List<KeyBounds> result = new ArrayList<>();
@@ -138,59 +146,115 @@ final class FileSelector {
    * Passes the index of each selected file, in entries that have the bounds of {@code extraFields}.
    */
   private void visitFiles(List<NestedField> extraFields, ObjIntConsumer<ManifestEntries> visitor) {
+    List<Manifest> candidates = listCandidates();
+    Iterator<Manifest> manifests = candidates.iterator();
+    Manifest.streamEntries(candidates, listLoadedFields(extraFields))
+        .forEachOrdered(entries ->
+            matchFiles(manifests.next(), entries).stream()
+                .forEach(index -> visitor.accept(entries, index)));
+  }
+
+  /** Returns {@code extraFields}, and those whose bounds {@link #matchFiles} needs. */
+  Set<NestedField> listLoadedFields(List<NestedField> extraFields) {
     Set<NestedField> loadedFields = new HashSet<>(extraFields);
-    Expressions.findColumns(filter).stream()
+    loadedFields.addAll(listFields(filter));
+    return loadedFields;
+  }
+
+  private List<NestedField> listFields(@Nullable Expression predicate) {
+    return Expressions.findColumns(predicate).stream()
         .map(fields::get)
         .filter(Objects::nonNull)
-        .forEach(loadedFields::add);
-    List<Manifest> candidates =
-        table.getDataManifests().stream()
-            .filter(manifest ->
-                evaluateFilter(manifest::getPartitionBounds) != StatisticsFilter.Match.NONE
-                    && evaluateFilter(manifest::getKnownBounds) != StatisticsFilter.Match.NONE)
-            .toList();
-    Iterator<Manifest> manifests = candidates.iterator();
-    Manifest.streamEntries(candidates, loadedFields)
-        .forEachOrdered(entries -> {
-          boolean matchesAll =
-              evaluateFilter(manifests.next()::getKnownBounds) == StatisticsFilter.Match.ALL;
-          for (int i = 0; i < entries.dataFiles().size(); i++) {
-            if (matchesAll || matchesFile(entries, i)) {
-              visitor.accept(entries, i);
-            }
-          }
-        });
+        .toList();
   }
 
-  private boolean matchesFile(ManifestEntries entries, int fileIndex) {
-    return evaluateFilter(field -> entries.getBounds(field, fileIndex))
-            != StatisticsFilter.Match.NONE
-        && matchesBuckets(entries.dataFiles().get(fileIndex));
+  /** Returns the manifests that cannot be excluded unread. */
+  List<Manifest> listCandidates() {
+    return table.getDataManifests().stream()
+        .filter(manifest ->
+            evaluatePredicate(filter, manifest::getPartitionBounds) != StatisticsFilter.Match.NONE
+                && evaluatePredicate(filter, manifest::getKnownBounds)
+                    != StatisticsFilter.Match.NONE)
+        .toList();
   }
 
-  private StatisticsFilter.Match evaluateFilter(Function<NestedField, ColumnBounds> fieldBounds) {
-    return filter == null
+  /** Returns whether every row of the manifest's files is known to pass the filter. */
+  boolean matchesAllRows(Manifest manifest) {
+    return evaluatePredicate(filter, manifest::getKnownBounds) == StatisticsFilter.Match.ALL;
+  }
+
+  /** Returns whether every row of one file is known to pass the filter. */
+  boolean matchesAllRows(ManifestEntries entries, int fileIndex) {
+    return evaluatePredicate(filter, field -> entries.getBounds(field, fileIndex))
+        == StatisticsFilter.Match.ALL;
+  }
+
+  /** Returns the indexes of the selected files. */
+  BitSet matchFiles(Manifest manifest, ManifestEntries entries) {
+    BitSet selected = new BitSet();
+    selected.set(0, entries.dataFiles().size());
+    if (matchesAllRows(manifest)) {
+      return selected;
+    }
+    for (Expression conjunct : Expressions.splitConjuncts(filter)) {
+      if (canExcludeFile(conjunct, manifest, entries)) {
+        retainFiles(
+            selected,
+            index ->
+                evaluatePredicate(conjunct, field -> entries.getBounds(field, index))
+                    != StatisticsFilter.Match.NONE);
+      }
+    }
+    List<BucketFilter> bucketFilters =
+        bucketFiltersBySpec.computeIfAbsent(manifest.getSpec().specId(), this::createBucketFilters);
+    for (BucketFilter bucketFilter : bucketFilters) {
+      retainFiles(
+          selected,
+          index ->
+              bucketFilter
+                  .buckets()
+                  .contains(
+                      entries
+                          .dataFiles()
+                          .get(index)
+                          .partition()
+                          .get(bucketFilter.partitionIndex(), Object.class)));
+    }
+    return selected;
+  }
+
+  private static void retainFiles(BitSet selected, IntPredicate isRetained) {
+    for (int index = selected.nextSetBit(0); index >= 0; index = selected.nextSetBit(index + 1)) {
+      selected.set(index, isRetained.test(index));
+    }
+  }
+
+  /**
+   * A conjunct that can match within the bounds that all files share excludes none. That is usual
+   * for a column by which the table is not ordered, and saves an evaluation per file.
+   */
+  private boolean canExcludeFile(Expression conjunct, Manifest manifest, ManifestEntries entries) {
+    if (evaluatePredicate(conjunct, manifest::getKnownBounds) == StatisticsFilter.Match.ALL) {
+      return false;
+    }
+    return listFields(conjunct).stream()
+            .anyMatch(field -> entries.findCommonBounds(field).isEmpty())
+        || evaluatePredicate(conjunct, field -> entries.findCommonBounds(field).orElseThrow())
+            == StatisticsFilter.Match.NONE;
+  }
+
+  private StatisticsFilter.Match evaluatePredicate(
+      @Nullable Expression predicate, Function<NestedField, ColumnBounds> fieldBounds) {
+    return predicate == null
         ? StatisticsFilter.Match.ALL
         : StatisticsFilter.evaluatePredicate(
-            filter,
+            predicate,
             column -> {
               NestedField field = fields.get(column);
               return field == null
                   ? ColumnBounds.UNKNOWN
                   : fieldBounds.apply(field).convertFromStored(column.type());
             });
-  }
-
-  private boolean matchesBuckets(DataFile file) {
-    for (BucketFilter bucketFilter :
-        bucketFiltersBySpec.computeIfAbsent(file.specId(), this::createBucketFilters)) {
-      if (!bucketFilter
-          .buckets()
-          .contains(file.partition().get(bucketFilter.partitionIndex(), Object.class))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private List<BucketFilter> createBucketFilters(int specId) {

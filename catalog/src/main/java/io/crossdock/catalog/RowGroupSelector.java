@@ -15,10 +15,10 @@ import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStore;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,33 +57,31 @@ public final class RowGroupSelector {
     this.blobStore = blobStore;
   }
 
-  /** Returns a subset of {@code splits} that has all rows of {@code scan}. Does not block. */
-  public List<Split> selectSplits(PlanNode.TableScan scan, List<Split> splits) {
+  /** Returns a subset of {@code input} that has all rows of {@code scan}. Does not block. */
+  public ScanInput selectSplits(PlanNode.TableScan scan, ScanInput input) {
     Expression filter = scan.filter();
-    if (!FeatureFlag.ROW_GROUP_SELECTION.isEnabled()
-        || filter == null
-        || splits.size() < 2
-        || !(scan.source() instanceof ScanSource.IcebergTable)) {
-      return splits;
+    if (filter == null
+        || input.countSplits() < 2
+        || !(scan.source() instanceof ScanSource.IcebergTable)
+        || input
+            .streamSplits()
+            .map(split -> ((Split.File) split).file().path())
+            .distinct()
+            .skip(MAX_FILE_COUNT)
+            .findAny()
+            .isPresent()) {
+      return input;
     }
     Map<String, Map<Column, Entry>> entriesByPath = new HashMap<>();
-    if (splits.stream()
-        .map(split -> ((Split.File) split).file().path())
-        .distinct()
-        .skip(MAX_FILE_COUNT)
-        .findAny()
-        .isPresent()) {
-      return splits;
-    }
     List<Split> selected = new ArrayList<>();
-    for (Split split : splits) {
+    for (Split split : input.listSplits()) {
       FileSplit file = ((Split.File) split).file();
       if (canMatch(
           filter, file, entriesByPath.computeIfAbsent(file.path(), _ -> findEntries(scan, file)))) {
         selected.add(split);
       }
     }
-    return selected;
+    return ScanInput.ofSplits(selected);
   }
 
   private static boolean canMatch(Expression filter, FileSplit split, Map<Column, Entry> columns) {

@@ -4,6 +4,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.scan.ScanInput;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the metadata of scans. Calls can block on I/O. */
@@ -35,6 +36,24 @@ public interface ScanPlanner {
   /** Returns the input that has the splits of {@link #planSplits}. */
   default ScanInput planInput(PlanNode.TableScan scan) {
     return ScanInput.ofSplits(planSplits(scan));
+  }
+
+  /** Returns whether the scan opens too many files for one task, however few rows they have. */
+  default boolean readsManyFiles(PlanNode.TableScan scan) {
+    return false;
+  }
+
+  /** Returns the exact number of rows that pass the scan's filter, if metadata has it. */
+  default OptionalLong findRowCount(PlanNode.TableScan scan) {
+    return OptionalLong.empty();
+  }
+
+  /**
+   * Returns a value of an integer, date or timestamp key that at least {@code rowCount} rows of the
+   * scan reach or precede in the key's order, not counting NULLs, if metadata proves one.
+   */
+  default OptionalLong findThreshold(PlanNode.TableScan scan, SortKey key, long rowCount) {
+    return OptionalLong.empty();
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.crossdock.streaming;
 
-import com.google.common.base.Ticker;
 import io.crossdock.metadata.MasterThreads;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metastore.catalog.Relation;
@@ -24,10 +24,11 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.storage.FilePack;
+import io.crossdock.streaming.StreamService.Backlog;
+import io.crossdock.streaming.StreamService.SourceProgress;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator.Event;
 import io.crossdock.streaming.checkpoint.IcebergStreamTables;
-import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.streaming.checkpoint.StreamTables;
 import io.crossdock.streaming.offset.AdminClients;
 import io.crossdock.streaming.offset.GroupOffsetPublisher;
@@ -51,6 +52,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Runs a {@link CheckpointCoordinator}, on its own virtual thread, for each stream lease of this
@@ -75,7 +77,6 @@ public final class StreamManager implements StreamService {
   private final TopicInspector periodicInspector;
   private final StreamSystemTables systemTables;
   private final GroupOffsetPublisher publisher;
-  private final RestartThrottle restartThrottle;
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -89,6 +90,7 @@ public final class StreamManager implements StreamService {
   private final PeriodicTask topicIdTask = new PeriodicTask();
   private final PeriodicTask clockTask = new PeriodicTask();
   private final ClusterClock clock = new ClusterClock();
+  private final AtomicLong outputsVersion = new AtomicLong();
   private volatile boolean closed;
 
   private StreamManager(MasterContext context) {
@@ -100,7 +102,7 @@ public final class StreamManager implements StreamService {
         new StreamSystemTables(
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
     publisher = new GroupOffsetPublisher(periodicInspector);
-    restartThrottle = new RestartThrottle(context.log(), Ticker.systemTicker());
+
     tables =
         new IcebergStreamTables(
             context.tableStore(),
@@ -122,7 +124,9 @@ public final class StreamManager implements StreamService {
         .registerHandler(
             StreamReport.class,
             (report, _) ->
-                manager.postEvent(report.job(), new CheckpointCoordinator.ReportReceived(report)));
+                manager.postEvent(
+                    report.deployment().job(), new CheckpointCoordinator.ReportReceived(report)));
+    context.log().addListener(manager::handleLogChange);
     context.membership().addListener(manager.new WorkerListener());
     context.ownership().addListener(JobKind.STREAM, manager.new LeaseListener());
     manager.clientEvictionTask.start(
@@ -148,11 +152,6 @@ public final class StreamManager implements StreamService {
   @Override
   public TopicInspector getTopicInspector() {
     return topics;
-  }
-
-  @Override
-  public RestartThrottle getRestartThrottle() {
-    return restartThrottle;
   }
 
   @Override
@@ -228,6 +227,13 @@ public final class StreamManager implements StreamService {
 
   private boolean isLocal(JobLease lease) {
     return lease.masterName().equals(context.config().name());
+  }
+
+  private void handleLogChange(MetadataSnapshot snapshot) {
+    long version = snapshot.getVersion(StreamCatalog.OUTPUTS.name(), null);
+    if (outputsVersion.getAndSet(version) != version) {
+      eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.OutputsChanged()));
+    }
   }
 
   private void postEvent(JobEpoch job, Event event) {

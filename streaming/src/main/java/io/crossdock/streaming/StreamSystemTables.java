@@ -13,6 +13,7 @@ import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
+import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.RelationIndex;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -382,9 +383,8 @@ final class StreamSystemTables {
     QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
     Long checkpointId =
         snapshot
-            .get(StreamCatalog.PROGRESS, output.spec().jobId())
-            .map(JobProgress::lastCheckpoint)
-            .map(CheckpointSummary::checkpointId)
+            .get(OutputCounters.KEYSPACE, output.getId())
+            .map(OutputCounters::lastCommitId)
             .orElse(null);
 
     boolean isSameTopic = committed.topicId() == null || committed.hasSameTopic(endOffsets);

@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -8,6 +9,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A worker's directory, locked so that a second process cannot delete the segments of the first.
@@ -73,6 +75,15 @@ public final class DataDirectory implements AutoCloseable {
   /** Gives the next process in the directory {@code path} a new incarnation. */
   public static void clearDisplacement(Path path) throws IOException {
     Files.deleteIfExists(path.resolve(DISPLACEMENT_FILE_NAME));
+  }
+
+  /** Returns a random number that stays the same while the directory is kept. */
+  long loadStoreId() throws IOException {
+    Path file = path.resolve("store-id");
+    if (!Files.exists(file) || Files.size(file) != Long.BYTES) {
+      Files.write(file, Longs.toByteArray(ThreadLocalRandom.current().nextLong()));
+    }
+    return Longs.fromByteArray(Files.readAllBytes(file));
   }
 
   Path getWarmUpDirectory() {

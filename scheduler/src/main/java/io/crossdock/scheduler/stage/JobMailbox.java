@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.JobCounters;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,7 @@ final class JobMailbox implements RunningJob {
 
   private final JobCoordinator job;
   private final Executor executor;
+  private final LongSupplier nanoClock;
   private final BiConsumer<JobMailbox, JobCoordinator> endListener;
   private final Queue<Consumer<JobCoordinator>> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
@@ -47,11 +50,16 @@ final class JobMailbox implements RunningJob {
       JobSpec spec,
       RetryBudgets budgets,
       CopyInventory copyInventory,
+      Supplier<PlacementMap> placement,
       Executor executor,
+      LongSupplier nanoClock,
       BiConsumer<JobMailbox, JobCoordinator> endListener) {
     this.executor = executor;
+    this.nanoClock = nanoClock;
     this.endListener = endListener;
-    job = new JobCoordinator(spec, budgets, copyInventory, event -> postEvent(_ -> event.run()));
+    job =
+        new JobCoordinator(
+            spec, budgets, copyInventory, placement, event -> postEvent(_ -> event.run()));
   }
 
   JobSpec getSpec() {
@@ -113,7 +121,7 @@ final class JobMailbox implements RunningJob {
 
   private void applyEvents() {
     while (!events.isEmpty() && !job.isEnded()) {
-      job.getStatistics().recordElapsedTime(System.nanoTime());
+      job.advanceTime(nanoClock.getAsLong());
       try {
         for (int i = 0; i < MAX_EVENTS_PER_UPDATE && !events.isEmpty() && !job.isEnded(); i++) {
           events.remove().accept(job);

@@ -116,6 +116,10 @@ final class JobStatistics {
     lastEventNanos = nowNanos;
   }
 
+  long getElapsedNanos(StageRun stage) {
+    return stageElapsedNanos[stage.stage.id()];
+  }
+
   JobCounters getCounters() {
     return new JobCounters(
         stages.stream().mapToLong(StageRun::countReportedTasks).sum(),
@@ -178,6 +182,8 @@ final class JobStatistics {
   }
 
   private static long countFinishedTasks(StageRun stage) {
-    return stage.isNeeded ? stage.getCommittedCount() : stage.countReportedTasks();
+    return stage.isNeeded
+        ? stage.getCommittedCount() - stage.countVoidTasks()
+        : stage.countReportedTasks();
   }
 }

@@ -3,6 +3,7 @@ package io.crossdock.scheduler.stage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.RunningTask;
 import io.crossdock.protocol.WorkerMessage;
@@ -25,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -46,6 +48,7 @@ public final class QueryScheduler implements Membership.Listener {
   private final CopyInventory copyInventory = new CopyInventory();
 
   private final Executor executor;
+  private final LongSupplier nanoClock;
   private final Map<String, JobMailbox> jobs = new ConcurrentHashMap<>();
   private final StageHistory stageHistory = new StageHistory();
   private final RetryBudgets budgets = new RetryBudgets();
@@ -53,15 +56,22 @@ public final class QueryScheduler implements Membership.Listener {
   /** Copied on write. A job receives each version as an event. */
   private volatile ImmutableMap<NodeAddress, WorkerSlots> workers = ImmutableMap.of();
 
+  private volatile PlacementMap placementMap = PlacementMap.EMPTY;
   private boolean isBatchThrottled;
 
   public QueryScheduler() {
-    this(MAILBOX_THREADS);
+    this(MAILBOX_THREADS, System::nanoTime);
   }
 
-  /** Given the same events and the same order of {@code executor}, it sends the same messages. */
+  /** Creates a scheduler whose time does not advance. */
   QueryScheduler(Executor executor) {
+    this(executor, () -> 0);
+  }
+
+  /** Given the same events, times and order of {@code executor}, it sends the same messages. */
+  QueryScheduler(Executor executor, LongSupplier nanoClock) {
     this.executor = executor;
+    this.nanoClock = nanoClock;
   }
 
   /**
@@ -69,7 +79,15 @@ public final class QueryScheduler implements Membership.Listener {
    * same id, which is of an older epoch, is abandoned.
    */
   public RunningJob submitJob(JobSpec spec) {
-    JobMailbox mailbox = new JobMailbox(spec, budgets, copyInventory, executor, this::removeJob);
+    JobMailbox mailbox =
+        new JobMailbox(
+            spec,
+            budgets,
+            copyInventory,
+            this::getPlacementMap,
+            executor,
+            nanoClock,
+            this::removeJob);
     JobMailbox previous;
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> current = workers;
@@ -124,7 +142,12 @@ public final class QueryScheduler implements Membership.Listener {
   /** Advances the time of the workers' health and of all jobs. */
   public void handleTick() {
     synchronized (this) {
-      boolean hasMoreWorkers = WorkerAvoidance.updateAvoidance(workers.values(), isStarved());
+      WorkerSpeed.markSlowWorkers(
+          workers.values().stream()
+              .filter(WorkerSlots::isActive)
+              .map(WorkerSlots::getSpeed)
+              .toList());
+      boolean hasMoreWorkers = Suspicion.updateSuspicions(workers.values(), isStarved());
       boolean isDiskShort = workers.values().stream().anyMatch(WorkerSlots::isDiskShort);
       enqueueForAllJobs(job -> {
         job.handleTick(isDiskShort);
@@ -154,13 +177,22 @@ public final class QueryScheduler implements Membership.Listener {
     return jobs.values().stream().flatMap(job -> job.summarizeStages().stream()).toList();
   }
 
+  public PlacementMap getPlacementMap() {
+    return placementMap;
+  }
+
+  /** Applies to the stages that are laid out from now on. */
+  public void setPlacementMap(PlacementMap map) {
+    placementMap = map;
+  }
+
   public CopyInventory getCopyInventory() {
     return copyInventory;
   }
 
   /** Like {@link #listBucketHolders}, without those that are warming up. */
   public List<LiveWorker> listActiveBucketHolders() {
-    return listWorkers(worker -> worker.isActive() && worker.canHoldBuckets());
+    return listWorkers(WorkerSlots::isActive);
   }
 
   /** Returns the workers on which bucketed copies are placed, in name order. */
@@ -256,6 +288,8 @@ public final class QueryScheduler implements Membership.Listener {
     switch (message) {
       case TaskFinished report ->
           postReport(report.attempt(), job -> job.handleTaskFinished(report, worker));
+      case WorkerMessage.ClaimShards(AttemptId attempt) ->
+          postReport(attempt, job -> job.handleClaim(attempt, worker));
       case TaskFailed report ->
           postReport(report.attempt(), job -> job.handleTaskFailed(report, worker));
       case InputLost report ->

@@ -1,7 +1,5 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.sql.optimizer.cost.SizeFeedback;
-import io.crossdock.sql.optimizer.cost.SubplanKey;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -47,6 +45,8 @@ import io.crossdock.sql.optimizer.cost.ColumnEstimate;
 import io.crossdock.sql.optimizer.cost.CostModel;
 import io.crossdock.sql.optimizer.cost.CostModel.InputSize;
 import io.crossdock.sql.optimizer.cost.Estimate;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.sql.optimizer.cost.SubplanKey;
 import io.crossdock.sql.optimizer.rule.PercentileRewriter;
 import io.crossdock.sql.optimizer.rule.TableWriteSorter;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
@@ -649,7 +649,8 @@ public final class StagePlanner {
         root.findNodes(ExchangeRead.class).isEmpty()
             && !Determinism.isIndeterminate(root)
             && costModel.prefersLocalScan(
-                estimator.countScannedRows(root), estimator.getSize(logicalNode));
+                estimator.countScannedRows(root), estimator.getSize(logicalNode))
+            && !estimator.readsManyFiles(root);
     return isLocal ? replicateScans(root) : readAllRows(input, logicalNode, 0).root();
   }
 
@@ -657,6 +658,7 @@ public final class StagePlanner {
   private Fragment preferSingleTask(Fragment input) {
     return input.distribution() == Distribution.SPLITS
             && estimator.countScannedRows(input.root()) <= CostModel.SINGLE_TASK_ROW_COUNT
+            && !estimator.readsManyFiles(input.root())
             && input.root().findNodes(Join.class).stream().noneMatch(join -> join.keys().isEmpty())
         ? new Fragment(replicateScans(input.root()), Distribution.SINGLE, List.of())
         : input;
