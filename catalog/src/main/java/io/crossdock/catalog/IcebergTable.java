@@ -1,7 +1,5 @@
 package io.crossdock.catalog;
 
-import io.crossdock.vector.TypeKind;
-import java.util.EnumSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -21,7 +19,9 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,7 +154,8 @@ public final class IcebergTable {
       return true;
     }
     // Rows usually arrive in the order of a time column. Other columns do not repay the listing.
-    if (!EnumSet.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ).contains(key.type().kind())) {
+    if (!EnumSet.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ)
+        .contains(key.type().kind())) {
       return false;
     }
     List<KeyBounds> files = listKeyBounds(scan, key);

@@ -1,31 +1,32 @@
 package io.crossdock.catalog;
 
-import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.function.ToLongFunction;
+import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import org.apache.iceberg.DataFile;
-import io.crossdock.parquet.format.ParquetFooter;
-import io.crossdock.vector.RowBatch;
-import java.util.concurrent.TimeUnit;
-import com.google.common.base.Suppliers;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.crossdock.vector.ColumnVector;
-import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import io.crossdock.parquet.format.ParquetField;
-import java.util.Optional;
-import java.io.UncheckedIOException;
+import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
-import com.github.benmanes.caffeine.cache.AsyncCache;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.RowBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+
 /**
  * Samples of tables' rows for the optimizer. A column's sample is read from the data files when a
  * plan first needs it, and is kept only in memory. See journal/wrong-estimates.md. Thread-safe.
@@ -51,7 +52,8 @@ public final class TableSamples {
   private static final double MAX_SIZE_FACTOR = 1.5;
 
   /** The rows from {@code firstRow} of one row group. */
-  private record Block(String path, List<ParquetField> fields, RowGroupMetadata rowGroup, int firstRow) {}
+  private record Block(
+      String path, List<ParquetField> fields, RowGroupMetadata rowGroup, int firstRow) {}
 
   /** The sampled positions in the files of one table version, which are located on demand. */
   private record Frame(
@@ -63,7 +65,8 @@ public final class TableSamples {
       Supplier<List<Block>> blocks) {
     boolean isValidFor(IcebergTable table) {
       long currentCount = table.countStoredRows();
-      return Math.max(rowCount, currentCount) <= MAX_SIZE_FACTOR * (double) Math.min(rowCount, currentCount)
+      return Math.max(rowCount, currentCount)
+              <= MAX_SIZE_FACTOR * (double) Math.min(rowCount, currentCount)
           && (sequenceNumber == table.getSequenceNumber()
               || System.nanoTime() - createdNanos < MAX_AGE.toNanos());
     }
@@ -80,8 +83,8 @@ public final class TableSamples {
           .executor(Thread::startVirtualThread)
           .expireAfterAccess(MAX_AGE)
           .maximumWeight(Runtime.getRuntime().maxMemory() / 50)
-          .<ColumnKey, List<ColumnVector>>weigher(
-              (_, blocks) -> 1024 + (int) blocks.stream().mapToLong(ColumnVector::getRetainedBytes).sum())
+          .<ColumnKey, List<ColumnVector>>weigher((_, blocks) ->
+              1024 + (int) blocks.stream().mapToLong(ColumnVector::getRetainedBytes).sum())
           .buildAsync();
   private final AsyncCache<ColumnKey, Double> widths =
       Caffeine.newBuilder().executor(Thread::startVirtualThread).maximumSize(10_000).buildAsync();
@@ -184,7 +187,8 @@ public final class TableSamples {
     SplittableRandom random = new SplittableRandom(0);
     return ConcurrentCalls.mapAll(
         IntStream.range(0, BLOCK_COUNT)
-            .mapToObj(index -> (long) ((index + random.nextDouble()) / BLOCK_COUNT * (double) rowCount))
+            .mapToObj(
+                index -> (long) ((index + random.nextDouble()) / BLOCK_COUNT * (double) rowCount))
             .toList(),
         position -> findBlock(manifests, position));
   }
@@ -209,7 +213,8 @@ public final class TableSamples {
 
   private record Located<T>(T part, long position) {}
 
-  private static <T> Located<T> locateRow(List<T> parts, ToLongFunction<T> rowCounter, long position) {
+  private static <T> Located<T> locateRow(
+      List<T> parts, ToLongFunction<T> rowCounter, long position) {
     int index = 0;
     long remainingCount = position;
     while (remainingCount >= rowCounter.applyAsLong(parts.get(index))) {

@@ -1,8 +1,8 @@
 package io.crossdock.plan;
 
-import io.crossdock.vector.RowBatch;
-import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.RowBatch;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

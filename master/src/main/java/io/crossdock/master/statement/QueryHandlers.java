@@ -1,6 +1,5 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.master.statement.query.Replanner;
 import static io.crossdock.master.statement.StatementHandler.checkDuringExecution;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
 
@@ -15,6 +14,7 @@ import io.crossdock.master.statement.query.AnalyzedPlanPrinter;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.QueryResult;
+import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.transaction.SqlTransaction;
@@ -119,17 +119,22 @@ final class QueryHandlers {
           run.writes()
               .planWrite(
                   new ParsedStatement(sql, explain.statement(), parameters.size()),
-parameters, scope, cancellation, new Replanner());
+                  parameters,
+                  scope,
+                  cancellation,
+                  new Replanner());
       if (write.isEmpty()) {
         return MaterializedResult.ofRows(EXPLAIN_COLUMNS, List.of(), "EXPLAIN");
       }
       plan = write.get().job().plan();
       JobPlan job = write.get().job().withPlan(plan.withProfiling());
-      execution = () -> run.writes().runWrite(sql, write.get(), job, replanner, scope, cancellation);
+      execution =
+          () -> run.writes().runWrite(sql, write.get(), job, replanner, scope, cancellation);
     } else {
       StatementScope planningScope =
           scope.withPlanEvaluator(
-              new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation, run.copiedTables()::addScans));
+              new PlanEvaluator(
+                  sql, WorkloadClass.INTERACTIVE, cancellation, run.copiedTables()::addScans));
       PlannedQuery query =
           PlannedQuery.planStatement(explain.statement(), parameters, planningScope)
               .orElseThrow(
@@ -138,7 +143,10 @@ parameters, scope, cancellation, new Replanner());
       plan =
           explain.isAnalyze()
               ? replanner.distribute(
-                  query, query.logical().root(), scope, next -> QueryResult.resolveSplits(next.withProfiling(), scope))
+                  query,
+                  query.logical().root(),
+                  scope,
+                  next -> QueryResult.resolveSplits(next.withProfiling(), scope))
               : query.distribute(query.logical().root(), scope, false);
       execution =
           () -> {
@@ -146,7 +154,9 @@ parameters, scope, cancellation, new Replanner());
                 QueryResult.startQuery(
                     sql,
                     query.getColumns(),
-                    plan.withProfiling(), replanner, WorkloadClass.INTERACTIVE,
+                    plan.withProfiling(),
+                    replanner,
+                    WorkloadClass.INTERACTIVE,
                     scope,
                     cancellation)) {
               result.skipRows();

@@ -1,12 +1,12 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.query.LocalEvaluator;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.QueryResult;
+import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.CopiedTables;
 import io.crossdock.metadata.Cancellation;
@@ -60,7 +60,8 @@ final class QueryRunner {
     described = null;
     StatementScope planningScope =
         scope.withPlanEvaluator(
-            new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans));
+            new PlanEvaluator(
+                sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans));
     PlannedQuery query =
         last != null
                 && last.statement() == statement
@@ -68,15 +69,15 @@ final class QueryRunner {
                 && last.relationsVersion() == getRelationsVersion(scope)
                 && !transaction.hasChanges()
             ? last.query()
-            : PlannedQuery.planClientQuery(
-                statement,
-                parameters,
-planningScope, analysisCache);
+            : PlannedQuery.planClientQuery(statement, parameters, planningScope, analysisCache);
     PlannedQuery restricted = query.restrictScans(planningScope);
     Replanner replanner = new Replanner();
     DistributedPlan plan =
         replanner.distribute(
-            restricted, restricted.logical().root(), scope, next -> QueryResult.resolveSplits(next, scope));
+            restricted,
+            restricted.logical().root(),
+            scope,
+            next -> QueryResult.resolveSplits(next, scope));
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       List<List<ScalarValue>> rows =
           LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.master.statement.query.Replanner;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import io.crossdock.master.statement.dml.WritePlan;
 import io.crossdock.master.statement.query.LocalEvaluator;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
+import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.statement.stream.CopiedTables;
@@ -112,7 +112,8 @@ public final class WriteRunner {
   /** Writes the rows of {@code buffer} and stages their commit. */
   public void writeRows(InsertBuffer buffer, StatementScope scope, Cancellation cancellation) {
     WritePlan plan = buffer.planWrite(services.context().ownership().generateJobId(), scope);
-    runWrite(buffer.getFirstStatement().sql(), plan, plan.job(), new Replanner(), scope, cancellation);
+    runWrite(
+        buffer.getFirstStatement().sql(), plan, plan.job(), new Replanner(), scope, cancellation);
   }
 
   public void discardInserts() {
@@ -143,7 +144,9 @@ public final class WriteRunner {
       WritePlan plan = planned.get();
       try {
         WriteResult result =
-            runWrite(parsed.sql(), plan, plan.job(), replanner, scope, cancellation).getCompletion().join();
+            runWrite(parsed.sql(), plan, plan.job(), replanner, scope, cancellation)
+                .getCompletion()
+                .join();
         return plan.isSkipped(transaction.getView())
             ? "CREATE TABLE AS"
             : plan.formatCommandTag(result);
@@ -163,14 +166,16 @@ public final class WriteRunner {
       ParsedStatement parsed,
       List<Expression.Literal> parameters,
       StatementScope scope,
-      Cancellation cancellation, Replanner replanner) {
+      Cancellation cancellation,
+      Replanner replanner) {
     return WritePlan.planWrite(
         services.context().ownership().generateJobId(),
         parsed,
         parameters,
         scope,
         cancellation,
-        copiedTables::addScans, replanner);
+        copiedTables::addScans,
+        replanner);
   }
 
   /** Runs and stages {@code rewrite}, as a job whose statement is shown as {@code sql}. */
@@ -217,7 +222,9 @@ public final class WriteRunner {
     WriteResult result;
     try {
       RunningJob next;
-      while ((next = replanner.restartIfMisestimated(tracked, job, job.getCompletion(), cancellation)) != null) {
+      while ((next =
+              replanner.restartIfMisestimated(tracked, job, job.getCompletion(), cancellation))
+          != null) {
         job = next;
         isRestarted = true;
       }

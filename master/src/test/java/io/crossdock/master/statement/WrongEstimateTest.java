@@ -1,26 +1,29 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.master.InProcessCluster;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Path;
-import java.io.IOException;
-import org.junit.jupiter.api.AfterAll;
-import io.crossdock.master.session.Session;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.session.Session;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The tables are skewed and correlated, so that uniform estimates are far too low. */
 @Timeout(300)
 class WrongEstimateTest {
-  private static final String COMMON_SHIPMENTS = "s.status = 'DELIVERED' AND s.country = 'DE' AND s.currency = 'EUR'";
+  private static final String COMMON_SHIPMENTS =
+      "s.status = 'DELIVERED' AND s.country = 'DE' AND s.currency = 'EUR'";
 
   /** One of the 10,000 customers has most shipments, which no filter of a single table shows. */
   private static final String HOT_CUSTOMER_JOIN =
@@ -80,7 +83,9 @@ class WrongEstimateTest {
 
   @Test
   void samplesCorrelatedFilters() throws InterruptedException {
-    String query = "SELECT count(*) FROM events e JOIN shipments s ON e.shipment_id = s.id WHERE " + COMMON_SHIPMENTS;
+    String query =
+        "SELECT count(*) FROM events e JOIN shipments s ON e.shipment_id = s.id WHERE "
+            + COMMON_SHIPMENTS;
     // A plan waits for the sample only for a limited time.
     while (explainQuery(query).contains("broadcast")) {
       Thread.sleep(100);
@@ -104,7 +109,8 @@ class WrongEstimateTest {
     runSql(
         session,
         "CREATE TABLE notes AS SELECT i * 7 % 60000 AS id, 'n' || i AS title, repeat('x', 1500) || i AS body FROM generate_series(1::bigint, 60000) g(i)");
-    String query = "SELECT max(n.%s || e.seen_at) FROM events e JOIN notes n ON e.shipment_id = n.id";
+    String query =
+        "SELECT max(n.%s || e.seen_at) FROM events e JOIN notes n ON e.shipment_id = n.id";
     assertThat(explainQuery(query.formatted("title"))).contains("inner broadcast");
     assertThat(explainQuery(query.formatted("body"))).doesNotContain("inner broadcast");
   }
@@ -120,23 +126,31 @@ class WrongEstimateTest {
   @Test
   void restartsAWriteAndStoresEachRowOnce() {
     runSql(session, "CREATE TABLE hot AS SELECT s.id, s.status " + HOT_CUSTOMER_JOIN);
-    assertThat(runSql(session, "SELECT count(*), count(DISTINCT id) FROM hot")).containsExactly("1980022|1980022");
+    assertThat(runSql(session, "SELECT count(*), count(DISTINCT id) FROM hot"))
+        .containsExactly("1980022|1980022");
   }
 
   @Test
   void restartsAnAggregationThatOneTaskWouldFinish() {
     runSql(session, "SET disabled_rewrites = '%s, filter_sampling'".formatted(PLAIN_REWRITES));
     String query =
-        "SELECT count(*) FROM (SELECT id FROM shipments s WHERE %s GROUP BY id HAVING count(*) = 1)".formatted(COMMON_SHIPMENTS);
+        "SELECT count(*) FROM (SELECT id FROM shipments s WHERE %s GROUP BY id HAVING count(*) = 1)"
+            .formatted(COMMON_SHIPMENTS);
     assertThat(explainQuery("ANALYZE " + query)).contains("Restarts with a new plan");
     assertThat(runSql(session, query)).containsExactly("1870000");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id FROM shipments", "nullif(id, 5) FROM shipments", "id FROM shipments WHERE id + 1 <> id + customer_id * 0 + 1"})
+  @ValueSource(
+      strings = {
+        "id FROM shipments",
+        "nullif(id, 5) FROM shipments",
+        "id FROM shipments WHERE id + 1 <> id + customer_id * 0 + 1"
+      })
   void partitionsNotIn(String subquery) {
     String query =
-        "SELECT nullif(shipment_id, 9) NOT IN (SELECT %s), count(*) FROM events GROUP BY 1 ORDER BY 1".formatted(subquery);
+        "SELECT nullif(shipment_id, 9) NOT IN (SELECT %s), count(*) FROM events GROUP BY 1 ORDER BY 1"
+            .formatted(subquery);
     assertThat(checkRewrite("partitioned_not_in", query)).contains("has_equal_key");
   }
 
@@ -165,7 +179,10 @@ class WrongEstimateTest {
         "RIGHT JOIN calendar ON date_trunc('day', seen_at) = day WHERE number IN (19, 20) | seen_at >= '2026-01-20 00:00:00'"
       })
   void restrictsAScanToTheValuesOfASmallInput(String clauses, String bound) {
-    assertThat(checkRewrite("subquery_ranges", "SELECT count(*), sum(shipment_id) FROM events " + clauses)).contains(bound);
+    assertThat(
+            checkRewrite(
+                "subquery_ranges", "SELECT count(*), sum(shipment_id) FROM events " + clauses))
+        .contains(bound);
   }
 
   @ParameterizedTest
@@ -182,13 +199,17 @@ class WrongEstimateTest {
 
   @Test
   void reportsTheErrorOfASubquery() {
-    assertSqlState(session, "SELECT count(*) FROM events WHERE seen_at > (SELECT day::timestamp FROM calendar)", "21000");
+    assertSqlState(
+        session,
+        "SELECT count(*) FROM events WHERE seen_at > (SELECT day::timestamp FROM calendar)",
+        "21000");
   }
 
   @Test
   void repeatsAnIncrementalLoadWithTheNewBound() {
     runSql(session, "CREATE TABLE copied AS SELECT * FROM events WHERE seen_at < '2026-01-02'");
-    String load = "INSERT INTO copied SELECT * FROM events WHERE seen_at > (SELECT max(seen_at) FROM copied)";
+    String load =
+        "INSERT INTO copied SELECT * FROM events WHERE seen_at > (SELECT max(seen_at) FROM copied)";
     runSql(session, load);
     runSql(session, load);
     assertThat(runSql(session, "SELECT count(*) FROM copied")).containsExactly("2400000");

@@ -458,7 +458,8 @@ public final class JobRegistry {
     RunQueries run = RunQueries.CURRENT.isBound() ? RunQueries.CURRENT.get() : null;
     Optional<String> statementId = history.findStatementId(cancellation);
     Optional<String> prefix = run == null ? statementId : Optional.of(run.runId);
-    String executionId = prefix.filter(id -> !id.equals(jobId)).map(id -> id + "." + jobId).orElse(jobId);
+    String executionId =
+        prefix.filter(id -> !id.equals(jobId)).map(id -> id + "." + jobId).orElse(jobId);
     TrackedJob job =
         new TrackedJob(
             executionId,

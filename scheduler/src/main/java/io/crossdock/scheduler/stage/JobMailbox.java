@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.crossdock.exchange.SegmentId;
@@ -11,6 +10,7 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

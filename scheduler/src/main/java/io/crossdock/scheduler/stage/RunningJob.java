@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.Map;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.JobCounters;
@@ -8,6 +7,7 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,8 +32,8 @@ public interface RunningJob {
   CompletableFuture<?> getFirstClientWait();
 
   /**
-   * Completes with the id of a stage once it has output more rows than {@code rowLimits} has for that
-   * id. It can remain incomplete when the job ends, and a later call replaces it.
+   * Completes with the id of a stage once it has output more rows than {@code rowLimits} has for
+   * that id. It can remain incomplete when the job ends, and a later call replaces it.
    */
   CompletableFuture<Integer> watchOutputSizes(Map<Integer, Long> rowLimits);
 

@@ -1,9 +1,5 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.sql.optimizer.stage.NotInPartitioner;
-import io.crossdock.sql.optimizer.cost.SizeFeedback;
-import io.crossdock.sql.optimizer.join.RangeJoinPartitioner;
-import io.crossdock.sql.optimizer.cost.FilterSampler;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -14,7 +10,10 @@ import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
+import io.crossdock.sql.optimizer.cost.FilterSampler;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.sql.optimizer.join.JoinPlanner;
+import io.crossdock.sql.optimizer.join.RangeJoinPartitioner;
 import io.crossdock.sql.optimizer.rule.AggregationPushdown;
 import io.crossdock.sql.optimizer.rule.AliasRemover;
 import io.crossdock.sql.optimizer.rule.CatalogRowPruner;
@@ -35,6 +34,7 @@ import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
 import io.crossdock.sql.optimizer.stage.KeyedScanSharing;
 import io.crossdock.sql.optimizer.stage.MaterializationPlanner;
+import io.crossdock.sql.optimizer.stage.NotInPartitioner;
 import io.crossdock.sql.optimizer.stage.StagePlanner;
 import io.crossdock.sql.optimizer.stage.SubplanSharing;
 import io.crossdock.sql.optimizer.stage.TopNAggregationRewriter;
@@ -68,17 +68,23 @@ public final class Optimizer {
     return optimize(plan, null, new SizeFeedback());
   }
 
-  /** Like {@link #optimize(PlanNode)}, and reads the copies that {@code copyAdvisor} finds. It applies the observations of {@code feedback}, and adds the plan's checks to it. */
-  public DistributedPlan optimize(PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
+  /**
+   * Like {@link #optimize(PlanNode)}, and reads the copies that {@code copyAdvisor} finds. It
+   * applies the observations of {@code feedback}, and adds the plan's checks to it.
+   */
+  public DistributedPlan optimize(
+      PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
     return PlanningGuard.runPhase(0, () -> planStages(plan, copyAdvisor, feedback));
   }
 
-  private DistributedPlan planStages(PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
+  private DistributedPlan planStages(
+      PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
     FilterSampler sampler =
         settings.isEnabled(Rewrite.FILTER_SAMPLING) && dependsOnEstimates(plan)
             ? new FilterSampler(scanPlanner, context)
             : null;
-    CardinalityEstimator estimator = new CardinalityEstimator(scanPlanner, false, sampler, feedback);
+    CardinalityEstimator estimator =
+        new CardinalityEstimator(scanPlanner, false, sampler, feedback);
     StagePlanner stagePlanner =
         new StagePlanner(scanPlanner, estimator, settings, idAllocator, copyAdvisor);
     PlanNode result =

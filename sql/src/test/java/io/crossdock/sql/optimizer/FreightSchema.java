@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.DistributedPlan;
@@ -23,6 +22,7 @@ import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
 import io.crossdock.vector.DataType;

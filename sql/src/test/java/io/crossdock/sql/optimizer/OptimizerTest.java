@@ -115,7 +115,9 @@ final class OptimizerTest {
             explainQuery(
                 "SELECT event_id FROM shipment_events WHERE shipment_id NOT IN (SELECT shipment_id FROM route_plans)"))
         .contains("HashJoin mark on", "Aggregate final by []: count(), count(shipment_id)");
-    assertThat(explainQuery("SELECT event_id FROM shipment_events WHERE hub_id NOT IN (SELECT hub_id FROM hubs)"))
+    assertThat(
+            explainQuery(
+                "SELECT event_id FROM shipment_events WHERE hub_id NOT IN (SELECT hub_id FROM hubs)"))
         .contains("HashJoin mark broadcast");
     assertThat(
             explainQuery(

@@ -1,9 +1,9 @@
 package io.crossdock.master.statement.dml;
 
-import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.statement.authorization.StatementAuthorizer;
 import io.crossdock.master.statement.query.LocalEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
+import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.Column;
@@ -146,7 +146,8 @@ public final class InsertBuffer {
                 .toList(),
             List.of());
     PlannedQuery query = new PlannedQuery(plan, firstQuery.ids(), false);
-    return WritePlan.buildPlan(writeId, WritePlan.Mode.APPEND, table, query, null, new Replanner(), scope);
+    return WritePlan.buildPlan(
+        writeId, WritePlan.Mode.APPEND, table, query, null, new Replanner(), scope);
   }
 
   /** Applies the column changes of other transactions to {@code values}, by field id. */

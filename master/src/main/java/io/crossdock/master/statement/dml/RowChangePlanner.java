@@ -1,7 +1,5 @@
 package io.crossdock.master.statement.dml;
 
-import io.crossdock.master.statement.query.PlannedQuery;
-import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
@@ -23,12 +21,11 @@ final class RowChangePlanner {
     List<Column> columns = input.getOutputColumns();
     WriteTarget lineageTarget = target.withRowLineage();
     int storedCount = lineageTarget.columns().size();
-    return
-        new PlanNode.TableWrite(
-            input,
-            lineageTarget,
-            columns.subList(0, storedCount),
-            PlanNode.ChangeColumns.of(columns.subList(storedCount, columns.size())));
+    return new PlanNode.TableWrite(
+        input,
+        lineageTarget,
+        columns.subList(0, storedCount),
+        PlanNode.ChangeColumns.of(columns.subList(storedCount, columns.size())));
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.crossdock.master.statement.dml;
 
-import java.util.function.Function;
-import io.crossdock.master.statement.query.Replanner;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.IcebergTable;
@@ -12,6 +10,7 @@ import io.crossdock.master.statement.ddl.CatalogStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
+import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.Keyspace;
@@ -45,6 +44,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +123,8 @@ public record WritePlan(
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation,
-      Consumer<DistributedPlan> jobListener, Replanner replanner) {
+      Consumer<DistributedPlan> jobListener,
+      Replanner replanner) {
     Statement statement = parsed.statement();
     new StatementAuthorizer(scope).checkWrite(statement);
 
@@ -134,7 +135,9 @@ public record WritePlan(
               Mode.COPY,
               scope.getWritableTable(copy.table()),
               CopyStatements.planRows(copy, scope),
-              null, replanner, scope));
+              null,
+              replanner,
+              scope));
     }
 
     StatementScope queryScope =
@@ -148,7 +151,8 @@ public record WritePlan(
               scope.getChangedTable(change),
               PlannedQuery.planStatement(change, parameters, queryScope).orElseThrow(),
               change.command(),
-replanner, queryScope));
+              replanner,
+              queryScope));
     }
     if (statement instanceof Statement.Insert insert) {
       Relation table = scope.getWritableTable(insert.table());
@@ -161,7 +165,8 @@ replanner, queryScope));
               table,
               query,
               null,
-replanner, queryScope));
+              replanner,
+              queryScope));
     }
 
     Statement.CreateTableAs create = (Statement.CreateTableAs) statement;
@@ -223,7 +228,10 @@ replanner, queryScope));
             ? new PlanNode.TableWrite(input, target, input.getOutputColumns())
             : RowChangePlanner.createWrite(input, target);
     Function<DistributedPlan, JobPlan> resolver =
-        plan -> rowCommand == null ? scope.resolveSplits(plan) : RowChangePlanner.restrictSplits(scope.resolveSplits(plan));
+        plan ->
+            rowCommand == null
+                ? scope.resolveSplits(plan)
+                : RowChangePlanner.restrictSplits(scope.resolveSplits(plan));
     JobPlan job = resolver.apply(replanner.distribute(query, write, scope, resolver));
     return new WritePlan(
         FORMAT_VERSION,

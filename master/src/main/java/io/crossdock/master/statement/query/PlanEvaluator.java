@@ -133,8 +133,7 @@ public final class PlanEvaluator {
     }
     scannedVersions.addAll(plan.listScannedVersions());
     jobListener.accept(plan);
-    try (QueryResult result =
-        QueryResult.startStep(sql, plan, defaultClass, scope, cancellation)) {
+    try (QueryResult result = QueryResult.startStep(sql, plan, defaultClass, scope, cancellation)) {
       for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
           int index = row;

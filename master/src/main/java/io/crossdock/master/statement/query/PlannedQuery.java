@@ -1,9 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.sql.optimizer.cost.SizeFeedback;
-import io.crossdock.sql.optimizer.rule.SubqueryRanges;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.sql.PlanningGuard;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
@@ -16,15 +12,19 @@ import io.crossdock.scheduler.derived.CopyRequests;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.AnalysisCache;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.optimizer.Optimizer;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.sql.optimizer.rule.SubqueryRanges;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -134,8 +134,10 @@ public record PlannedQuery(
     return distribute(root, scope, isExecuted, new SizeFeedback());
   }
 
-  DistributedPlan distribute(PlanNode root, StatementScope scope, boolean isExecuted, SizeFeedback feedback) {
-    return optimizePlan(root, scope, isExecuted, feedback).withHiddenInputs(hasHiddenRows, hasHiddenScans);
+  DistributedPlan distribute(
+      PlanNode root, StatementScope scope, boolean isExecuted, SizeFeedback feedback) {
+    return optimizePlan(root, scope, isExecuted, feedback)
+        .withHiddenInputs(hasHiddenRows, hasHiddenScans);
   }
 
   /**
@@ -144,7 +146,8 @@ public record PlannedQuery(
    */
   public PlannedQuery restrictScans(StatementScope scope) {
     PlanEvaluator evaluator = scope.planEvaluator();
-    if (evaluator == null || scope.settings().getDisabledRewrites().contains(Rewrite.SUBQUERY_RANGES)) {
+    if (evaluator == null
+        || scope.settings().getDisabledRewrites().contains(Rewrite.SUBQUERY_RANGES)) {
       return this;
     }
     SubqueryRanges ranges =
@@ -168,7 +171,8 @@ public record PlannedQuery(
             hasHiddenScans);
   }
 
-  private DistributedPlan optimizePlan(PlanNode root, StatementScope scope, boolean isExecuted, SizeFeedback feedback) {
+  private DistributedPlan optimizePlan(
+      PlanNode root, StatementScope scope, boolean isExecuted, SizeFeedback feedback) {
     List<LiveWorker> workers = scope.services().context().membership().getLiveWorkers();
     Set<Rewrite> disabledRewrites = new HashSet<>(scope.settings().getDisabledRewrites());
     if (hasHiddenScans) {

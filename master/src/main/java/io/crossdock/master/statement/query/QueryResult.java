@@ -90,15 +90,24 @@ public final class QueryResult implements StatementResult {
       Cancellation cancellation) {
     // The stages of the job then have the id of the statement's row in system.jobs.
     String jobId =
-        scope.services().jobs().findStatementId(cancellation).orElseGet(scope.services().context().ownership()::generateJobId);
+        scope
+            .services()
+            .jobs()
+            .findStatementId(cancellation)
+            .orElseGet(scope.services().context().ownership()::generateJobId);
     return startJob(jobId, sql, columns, plan, replanner, defaultClass, scope, cancellation);
   }
 
   /** Starts a job after which the statement continues; see {@link TrackedJob#markAsStep}. */
   static QueryResult startStep(
-      String sql, DistributedPlan plan, WorkloadClass defaultClass, StatementScope scope, Cancellation cancellation) {
+      String sql,
+      DistributedPlan plan,
+      WorkloadClass defaultClass,
+      StatementScope scope,
+      Cancellation cancellation) {
     String jobId = scope.services().context().ownership().generateJobId();
-    QueryResult result = startJob(jobId, sql, List.of(), plan, new Replanner(), defaultClass, scope, cancellation);
+    QueryResult result =
+        startJob(jobId, sql, List.of(), plan, new Replanner(), defaultClass, scope, cancellation);
     result.tracked.markAsStep();
     return result;
   }
@@ -118,7 +127,7 @@ public final class QueryResult implements StatementResult {
         services
             .jobs()
             .enqueueJob(
-jobId,
+                jobId,
                 scope.settings().getWorkloadClass(defaultClass),
                 scope.userName(),
                 scope.getRoleId(),
@@ -149,7 +158,8 @@ jobId,
   public static JobPlan resolveSplits(DistributedPlan plan, StatementScope scope) {
     return scope
         .resolveSplits(plan)
-        .narrowOnlyScan(scope.services().context().tableStore().getRowGroupSelector()::selectSplits);
+        .narrowOnlyScan(
+            scope.services().context().tableStore().getRowGroupSelector()::selectSplits);
   }
 
   public RunningJob getJob() {
@@ -275,7 +285,9 @@ jobId,
       while (true) {
         CompletableFuture<Optional<SegmentRef>> output = job.requestNextOutput(hasReadSegment);
         RunningJob next =
-            isFirstRequest ? replanner.restartIfMisestimated(tracked, job, output, cancellation) : null;
+            isFirstRequest
+                ? replanner.restartIfMisestimated(tracked, job, output, cancellation)
+                : null;
         if (next == null) {
           return cancellation.waitFor(output);
         }

@@ -1,28 +1,30 @@
 package io.crossdock.master.statement.query;
 
-import java.util.HashMap;
-import io.crossdock.plan.PlanNode;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
-import io.crossdock.plan.DistributedPlan;
-import io.crossdock.scheduler.stage.JobPlan;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.metadata.Cancellation;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.sql.optimizer.settings.Rewrite;
-import io.crossdock.sql.optimizer.cost.SizeFeedback;
-import io.crossdock.scheduler.stage.RunningJob;
-import java.util.Set;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
-import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
-import io.crossdock.vector.QueryException;
-import io.crossdock.sql.optimizer.cost.SubplanKey;
+
 import com.google.common.collect.Maps;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.scheduler.stage.RunningJob;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.sql.optimizer.cost.SizeFeedback.SizeCheck;
+import io.crossdock.sql.optimizer.cost.SubplanKey;
+import io.crossdock.sql.optimizer.settings.Rewrite;
+import io.crossdock.vector.QueryException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Starts a statement again with another plan when a stage that is broadcast, or read by one task,
  * turns out far larger than estimated. Each plan is a job of its own on the same snapshot, so no
@@ -43,7 +45,10 @@ public final class Replanner {
   private static final double NANOS_PER_SPILLED_ROW = 1000;
 
   private record Input(
-      PlannedQuery query, PlanNode root, StatementScope scope, Function<DistributedPlan, JobPlan> resolver) {}
+      PlannedQuery query,
+      PlanNode root,
+      StatementScope scope,
+      Function<DistributedPlan, JobPlan> resolver) {}
 
   private @Nullable Input input;
   private SizeFeedback feedback = new SizeFeedback();
@@ -55,7 +60,10 @@ public final class Replanner {
    * @param resolver turns a later plan into its job
    */
   public DistributedPlan distribute(
-      PlannedQuery query, PlanNode root, StatementScope scope, Function<DistributedPlan, JobPlan> resolver) {
+      PlannedQuery query,
+      PlanNode root,
+      StatementScope scope,
+      Function<DistributedPlan, JobPlan> resolver) {
     input = new Input(query, root, scope, resolver);
     feedback = new SizeFeedback();
     restartCount = 0;
@@ -98,7 +106,9 @@ public final class Replanner {
       }
       int stageId = oversized.join();
       long rowCount = job.getStageMetrics().get(stageId).outputRowCount();
-      JobPlan next = tryReplan(planned, job, requireNonNull(checks.get(stageId)), (double) rowCount * sizeFactor);
+      JobPlan next =
+          tryReplan(
+              planned, job, requireNonNull(checks.get(stageId)), (double) rowCount * sizeFactor);
       if (next != null && !result.isDone()) {
         restartCount++;
         return tracked.restartWithPlan(job, next);
@@ -120,14 +130,19 @@ public final class Replanner {
     return checks;
   }
 
-  /** Returns null unless a plan without the checked exchange would save more than a restart costs. */
-  private @Nullable JobPlan tryReplan(Input planned, RunningJob job, SizeCheck check, double rowCount) {
+  /**
+   * Returns null unless a plan without the checked exchange would save more than a restart costs.
+   */
+  private @Nullable JobPlan tryReplan(
+      Input planned, RunningJob job, SizeCheck check, double rowCount) {
     int coreCount =
         planned.scope.services().context().membership().getLiveWorkers().stream()
             .mapToInt(LiveWorker::coreCount)
             .sum();
-    double lostNanos = (double) TimeUnit.MILLISECONDS.toNanos(job.getCounters().cpuMs()) / Math.max(1, coreCount);
-    if (rowCount * (rowCount > check.maxRowCount() ? NANOS_PER_SPILLED_ROW : NANOS_PER_ROW) < lostNanos) {
+    double lostNanos =
+        (double) TimeUnit.MILLISECONDS.toNanos(job.getCounters().cpuMs()) / Math.max(1, coreCount);
+    if (rowCount * (rowCount > check.maxRowCount() ? NANOS_PER_SPILLED_ROW : NANOS_PER_ROW)
+        < lostNanos) {
       return null;
     }
     SizeFeedback next = feedback.withObservation(check, rowCount);
@@ -142,7 +157,8 @@ public final class Replanner {
       feedback = next;
       return resolved;
     } catch (QueryException e) {
-      LOGGER.info("A job keeps its plan, because planning it again failed: {}", e.getLoggedMessage());
+      LOGGER.info(
+          "A job keeps its plan, because planning it again failed: {}", e.getLoggedMessage());
       return null;
     }
   }

@@ -1,7 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.vector.RowBatch;
-import io.crossdock.plan.table.TableColumn;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -15,9 +13,11 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.streaming.StreamService;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import java.util.HashMap;
 import java.util.List;

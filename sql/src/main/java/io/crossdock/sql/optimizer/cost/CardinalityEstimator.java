@@ -1,7 +1,5 @@
 package io.crossdock.sql.optimizer.cost;
 
-import io.crossdock.vector.PhysicalType;
-import java.util.function.DoubleSupplier;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import io.crossdock.plan.Column;
@@ -34,11 +32,13 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.PhysicalType;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,10 @@ public final class CardinalityEstimator {
   }
 
   public CardinalityEstimator(
-      ScanPlanner scanPlanner, boolean isStream, @Nullable FilterSampler sampler, SizeFeedback feedback) {
+      ScanPlanner scanPlanner,
+      boolean isStream,
+      @Nullable FilterSampler sampler,
+      SizeFeedback feedback) {
     this.sampler = sampler;
     this.feedback = feedback;
     this.scanPlanner = scanPlanner;
@@ -106,7 +109,8 @@ public final class CardinalityEstimator {
 
   private double getCorrection(PlanNode node) {
     return feedback.hasObservations()
-        ? feedback.getFactor(SubplanKey.of(node), node.getInputs().stream().map(SubplanKey::of).toList())
+        ? feedback.getFactor(
+            SubplanKey.of(node), node.getInputs().stream().map(SubplanKey::of).toList())
         : 1;
   }
 
@@ -286,7 +290,10 @@ public final class CardinalityEstimator {
       if (!isStream && (type.isNested() || type.getPhysicalType() == PhysicalType.BYTES)) {
         valueBytes.computeIfAbsent(
             column.column(),
-            _ -> Suppliers.memoize(() -> scanPlanner.estimateValueBytes(scan.source(), column.source()))::get);
+            _ ->
+                Suppliers.memoize(
+                        () -> scanPlanner.estimateValueBytes(scan.source(), column.source()))
+                    ::get);
       }
       TableStatistics.ColumnStatistics known =
           hasStatistics && !column.source().isMetadata()
@@ -303,10 +310,14 @@ public final class CardinalityEstimator {
     }
     tableEstimates.putAll(columns);
     Estimate table = new Estimate(rowCount, columns);
-    Estimate assumed = FilterEstimator.applyConjuncts(table, Expressions.splitConjuncts(scan.filter()));
+    Estimate assumed =
+        FilterEstimator.applyConjuncts(table, Expressions.splitConjuncts(scan.filter()));
     double filteredCount =
-        sampler == null ? assumed.rowCount() : sampler.correctRowCount(scan, table, assumed.rowCount());
-    Estimate filtered = assumed.withRowCount(Math.min(rowCount, filteredCount * getCorrection(scan)));
+        sampler == null
+            ? assumed.rowCount()
+            : sampler.correctRowCount(scan, table, assumed.rowCount());
+    Estimate filtered =
+        assumed.withRowCount(Math.min(rowCount, filteredCount * getCorrection(scan)));
     ColumnEstimate.Origin origin = new ColumnEstimate.Origin(scan.scanId(), filtered.rowCount());
     filtered
         .columns()

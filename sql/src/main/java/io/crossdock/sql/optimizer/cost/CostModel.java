@@ -121,7 +121,9 @@ public final class CostModel {
 
   /** Returns true if the partial results are too few to be worth a parallel final step. */
   public boolean prefersSingleFinalStep(double groupCount, double inputRowCount) {
-    return Math.min(ESTIMATE_MARGIN * Math.max(inputRowCount, groupCount), groupCount * settings.coreCount())
+    return Math.min(
+            ESTIMATE_MARGIN * Math.max(inputRowCount, groupCount),
+            groupCount * settings.coreCount())
         <= SINGLE_TASK_ROW_COUNT;
   }
 
@@ -232,7 +234,8 @@ public final class CostModel {
 
   /** Returns true if a build side should be partitioned even if that needs a costlier join. */
   public boolean requiresPartitioning(InputSize build) {
-    return settings.coreCount() > 1 && (!fitsBroadcast(build) || build.rowCount() > CACHED_BUILD_ROW_COUNT);
+    return settings.coreCount() > 1
+        && (!fitsBroadcast(build) || build.rowCount() > CACHED_BUILD_ROW_COUNT);
   }
 
   /** {@code isScannedLocally} is true if each worker scans the build side from its own cache. */

@@ -1,30 +1,32 @@
 package io.crossdock.sql.optimizer.cost;
 
-import java.util.HashMap;
-import io.crossdock.plan.Expression;
-import com.google.common.collect.Streams;
-import io.crossdock.plan.ScanPlanner;
-import java.util.Comparator;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
-import java.util.Arrays;
-import io.crossdock.plan.Expressions;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.plan.Column;
-import io.crossdock.plan.EvaluationContext;
-import java.util.List;
-import java.util.IntSummaryStatistics;
-import io.crossdock.plan.ComparisonOperator;
+
+import com.google.common.collect.Streams;
+import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.function.FunctionRegistry;
-import java.util.Set;
-import java.util.Map;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
-import io.crossdock.vector.QueryException;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.PhysicalType;
-import io.crossdock.execution.expression.ExpressionCompiler;
-import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * Finds the scan filters that keep far more rows than uniform, independent columns would, by
  * evaluating them on a sample. It never lowers an estimate: a sample of blocks can miss the rows of
@@ -43,7 +45,8 @@ public final class FilterSampler {
   private static final int MIN_MATCH_COUNT = 4;
 
   /** The conjuncts that read the same columns, and the rows of each block that pass them. */
-  private record Group(double assumedSelectivity, List<BitSet> matches, double sampledSelectivity) {}
+  private record Group(
+      double assumedSelectivity, List<BitSet> matches, double sampledSelectivity) {}
 
   private final ScanPlanner scanPlanner;
   private final EvaluationContext context;
@@ -62,7 +65,8 @@ public final class FilterSampler {
     if (scan.filter() == null
         || table.rowCount() < MIN_ROW_COUNT
         || assumedRowCount > MAX_SAMPLED_SELECTIVITY * table.rowCount()
-        || Expressions.splitConjuncts(scan.filter()).stream().anyMatch(conjunct -> isKeyLookup(conjunct, table))) {
+        || Expressions.splitConjuncts(scan.filter()).stream()
+            .anyMatch(conjunct -> isKeyLookup(conjunct, table))) {
       return assumedRowCount;
     }
     double rowCount =
@@ -73,7 +77,9 @@ public final class FilterSampler {
 
   /** No value of a nearly unique column can be frequent. */
   private static boolean isKeyLookup(Expression conjunct, Estimate table) {
-    return conjunct instanceof Expression.Comparison(ComparisonOperator operator, Column column, Expression.Literal _)
+    return conjunct
+            instanceof
+            Expression.Comparison(ComparisonOperator operator, Column column, Expression.Literal _)
         && operator == ComparisonOperator.EQUAL
         && table.getColumn(column).domainSize() > 0.85 * table.rowCount();
   }
@@ -96,7 +102,8 @@ public final class FilterSampler {
       List<Column> columns = List.copyOf(Expressions.findColumns(predicate));
       List<RowBatch> blocks = canEvaluate(predicate) ? getSample(scan, columns) : List.of();
       List<BitSet> matches = findMatches(predicate, columns, blocks);
-      sampledRowCount = Math.max(sampledRowCount, blocks.stream().mapToInt(RowBatch::rowCount).sum());
+      sampledRowCount =
+          Math.max(sampledRowCount, blocks.stream().mapToInt(RowBatch::rowCount).sum());
       groups.add(
           new Group(
               FilterEstimator.getSelectivity(table, predicate),
@@ -111,7 +118,8 @@ public final class FilterSampler {
       List<BitSet> candidate =
           joint.isEmpty()
               ? group.matches
-              : Streams.zip(joint.stream(), group.matches.stream(), FilterSampler::intersectRows).toList();
+              : Streams.zip(joint.stream(), group.matches.stream(), FilterSampler::intersectRows)
+                  .toList();
       double fraction = computeFraction(candidate, sampledRowCount);
       if (fraction > 0) {
         joint = candidate;
@@ -136,13 +144,15 @@ public final class FilterSampler {
   private List<RowBatch> getSample(TableScan scan, List<Column> columns) {
     Map<Column, TableColumn> sources = new HashMap<>();
     scan.columns().forEach(column -> sources.put(column.column(), column.source()));
-    List<TableColumn> sampled = columns.stream().map(column -> requireNonNull(sources.get(column))).toList();
+    List<TableColumn> sampled =
+        columns.stream().map(column -> requireNonNull(sources.get(column))).toList();
     return sampled.isEmpty() || sampled.stream().anyMatch(TableColumn::isMetadata)
         ? List.of()
         : scanPlanner.getSample(scan.source(), sampled);
   }
 
-  private List<BitSet> findMatches(Expression predicate, List<Column> columns, List<RowBatch> blocks) {
+  private List<BitSet> findMatches(
+      Expression predicate, List<Column> columns, List<RowBatch> blocks) {
     if (blocks.isEmpty()) {
       return List.of();
     }
@@ -173,7 +183,8 @@ public final class FilterSampler {
    * clustered value can fill one.
    */
   private static double computeFraction(List<BitSet> matches, int sampledRowCount) {
-    IntSummaryStatistics counts = matches.stream().mapToInt(BitSet::cardinality).summaryStatistics();
+    IntSummaryStatistics counts =
+        matches.stream().mapToInt(BitSet::cardinality).summaryStatistics();
     long matchCount = matches.isEmpty() ? 0 : counts.getSum() - counts.getMax();
     return matchCount < MIN_MATCH_COUNT ? 0 : (double) matchCount / sampledRowCount;
   }

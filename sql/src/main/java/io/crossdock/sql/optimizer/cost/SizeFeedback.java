@@ -1,9 +1,10 @@
 package io.crossdock.sql.optimizer.cost;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
+
 /**
  * Connects the plans of one statement with its executions. A plan lists the estimates on which its
  * broadcasts and single tasks rely, and the next plan gets the errors that were observed.
@@ -14,7 +15,8 @@ public final class SizeFeedback {
    *
    * @param maxRowCount the most rows that fit the memory of a reader
    */
-  public record SizeCheck(int stageId, SubplanKey key, double estimatedRowCount, double maxRowCount) {}
+  public record SizeCheck(
+      int stageId, SubplanKey key, double estimatedRowCount, double maxRowCount) {}
 
   private final Map<SubplanKey, Double> factors;
   private final List<SizeCheck> checks = new ArrayList<>();

@@ -1,9 +1,10 @@
 package io.crossdock.sql.optimizer.cost;
 
-import java.util.Set;
-import java.util.List;
-import java.util.stream.Collectors;
 import io.crossdock.plan.PlanNode;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /**
  * Identifies the rows of a subplan in all plans of one statement, whatever their join orders.
  *

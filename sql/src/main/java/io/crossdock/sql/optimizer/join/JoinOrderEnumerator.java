@@ -1,7 +1,5 @@
 package io.crossdock.sql.optimizer.join;
 
-import io.crossdock.sql.optimizer.cost.SizeFeedback;
-import io.crossdock.sql.optimizer.cost.SubplanKey;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Comparison;
@@ -15,6 +13,8 @@ import io.crossdock.sql.optimizer.cost.CostModel.InputSize;
 import io.crossdock.sql.optimizer.cost.Estimate;
 import io.crossdock.sql.optimizer.cost.FilterEstimator;
 import io.crossdock.sql.optimizer.cost.JoinSelectivity;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.sql.optimizer.cost.SubplanKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -68,7 +68,8 @@ final class JoinOrderEnumerator {
       List<Expression> conjuncts) {
     this.costModel = costModel;
     feedback = estimator.getFeedback();
-    inputKeys = feedback.hasObservations() ? inputs.stream().map(SubplanKey::of).toList() : List.of();
+    inputKeys =
+        feedback.hasObservations() ? inputs.stream().map(SubplanKey::of).toList() : List.of();
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (PlanNode input : inputs) {
       locallyScannedInputs.set(leaves.size(), estimator.isScannedLocally(input, costModel));
@@ -222,7 +223,8 @@ final class JoinOrderEnumerator {
     }
     double correction =
         feedback.hasObservations()
-            ? feedback.getFactor(getKey(inputs), List.of(getKey(first.inputs()), getKey(second.inputs())))
+            ? feedback.getFactor(
+                getKey(inputs), List.of(getKey(first.inputs()), getKey(second.inputs())))
             : 1;
     double candidateCount = Math.clamp(keys.getMatchCount() * correction, 1, 1e60);
     return new Matches(hasKeys, candidateCount, Math.max(1, candidateCount * selectivity));

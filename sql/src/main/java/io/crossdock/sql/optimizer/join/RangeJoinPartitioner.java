@@ -1,24 +1,26 @@
 package io.crossdock.sql.optimizer.join;
 
-import io.crossdock.plan.PlanNode;
 import static io.crossdock.vector.text.Dates.MICROS_PER_SECOND;
-import io.crossdock.plan.Expression;
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
-import io.crossdock.plan.JoinKey;
-import io.crossdock.plan.Expressions;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.sql.optimizer.cost.CostModel;
+
+import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
-import java.util.List;
 import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.JoinKey;
+import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.sql.optimizer.cost.ColumnEstimate;
+import io.crossdock.sql.optimizer.cost.CostModel;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
-import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.plan.IdAllocator;
-import io.crossdock.sql.optimizer.cost.ColumnEstimate;
-import io.crossdock.plan.JoinType;
-import io.crossdock.plan.PlanNode.Join;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives a join on {@code point BETWEEN low AND high} a key, so that it can be partitioned. The
  * values of the point are divided into buckets. A point is in one, and an interval is repeated for
@@ -39,7 +41,8 @@ public record RangeJoinPartitioner(
           FunctionRegistry.createCall(
               "least",
               List.of(
-                  FunctionRegistry.createCall("greatest", List.of(convertToDouble(value), createDouble(minimum))),
+                  FunctionRegistry.createCall(
+                      "greatest", List.of(convertToDouble(value), createDouble(minimum))),
                   createDouble(minimum + width * (count - 1))));
       return new Expression.Cast(
           FunctionRegistry.createCall(
@@ -82,13 +85,15 @@ public record RangeJoinPartitioner(
       Column pointKey = idAllocator.createColumn("range_bucket", DataType.BIGINT);
       Column intervalKey = idAllocator.createColumn("range_bucket", DataType.BIGINT);
       PlanNode keyedPoints =
-          Plans.addColumns(points, List.of(new PlanNode.Assignment(pointKey, buckets.createIndex(point))));
+          Plans.addColumns(
+              points, List.of(new PlanNode.Assignment(pointKey, buckets.createIndex(point))));
       PlanNode keyedIntervals =
           new PlanNode.Unnest(
               intervals,
               List.of(
                   FunctionRegistry.createCall(
-                      "generate_series_array", List.of(buckets.createIndex(low), buckets.createIndex(high)))),
+                      "generate_series_array",
+                      List.of(buckets.createIndex(low), buckets.createIndex(high)))),
               List.of(intervalKey),
               null,
               false);
@@ -98,7 +103,10 @@ public record RangeJoinPartitioner(
               join.type(),
               isPointLeft ? keyedPoints : keyedIntervals,
               isPointLeft ? keyedIntervals : keyedPoints,
-              List.of(isPointLeft ? new JoinKey(pointKey, intervalKey, false) : new JoinKey(intervalKey, pointKey, false)),
+              List.of(
+                  isPointLeft
+                      ? new JoinKey(pointKey, intervalKey, false)
+                      : new JoinKey(intervalKey, pointKey, false)),
               join.filter(),
               null,
               join.outputs(),
@@ -110,10 +118,15 @@ public record RangeJoinPartitioner(
     return null;
   }
 
-  /** Returns an expression of {@code intervals} to which {@code point} must have the {@code order}. */
-  private static @Nullable Expression findBound(Join join, Column point, PlanNode intervals, int order) {
+  /**
+   * Returns an expression of {@code intervals} to which {@code point} must have the {@code order}.
+   */
+  private static @Nullable Expression findBound(
+      Join join, Column point, PlanNode intervals, int order) {
     for (Expression conjunct : Expressions.splitConjuncts(join.filter())) {
-      if (conjunct instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
+      if (conjunct
+              instanceof
+              Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
           && (left.equals(point) || right.equals(point))) {
         Expression bound = left.equals(point) ? right : left;
         int required = left.equals(point) ? order : -order;
@@ -135,13 +148,17 @@ public record RangeJoinPartitioner(
         switch (point.type().kind()) {
           case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE -> 1;
           case TIMESTAMP, TIMESTAMPTZ -> MICROS_PER_SECOND;
-          case NUMERIC -> point.type().isUnconstrainedNumeric() ? Double.NaN : Math.pow(10, point.type().scale());
+          case NUMERIC ->
+              point.type().isUnconstrainedNumeric()
+                  ? Double.NaN
+                  : Math.pow(10, point.type().scale());
           default -> Double.NaN;
         };
     ColumnEstimate values = estimator.getEstimate(points).getColumn(point);
     int count =
         BUCKETS_PER_PARTITION
-            * costModel.choosePartitionCount(estimator.getByteCount(join.left()) + estimator.getByteCount(join.right()));
+            * costModel.choosePartitionCount(
+                estimator.getByteCount(join.left()) + estimator.getByteCount(join.right()));
     double width = (values.maximum() - values.minimum()) / unit / count;
     return Double.isFinite(width) && width > Float.MIN_NORMAL && width < Float.MAX_VALUE
         ? new Buckets(values.minimum() / unit, width, count)
@@ -152,12 +169,17 @@ public record RangeJoinPartitioner(
   private static Expression convertToDouble(Expression value) {
     Expression number =
         switch (value.type().kind()) {
-          case DATE -> FunctionRegistry.createCall("-", List.of(value, Expression.Literal.ofLong(DataType.DATE, 0)));
+          case DATE ->
+              FunctionRegistry.createCall(
+                  "-", List.of(value, Expression.Literal.ofLong(DataType.DATE, 0)));
           case TIMESTAMP, TIMESTAMPTZ ->
-              FunctionRegistry.createCall("date_part", List.of(Expression.Literal.ofText("epoch"), value));
+              FunctionRegistry.createCall(
+                  "date_part", List.of(Expression.Literal.ofText("epoch"), value));
           default -> value;
         };
-    return number.type().equals(DataType.DOUBLE) ? number : new Expression.Cast(number, DataType.DOUBLE);
+    return number.type().equals(DataType.DOUBLE)
+        ? number
+        : new Expression.Cast(number, DataType.DOUBLE);
   }
 
   private static Expression createDouble(double value) {

@@ -1,36 +1,37 @@
 package io.crossdock.sql.optimizer.rule;
 
-import java.util.HashMap;
-import java.util.function.Function;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.Expression;
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
-import io.crossdock.plan.ScanPlanner;
-import io.crossdock.sql.decorrelation.Repeatability;
-import java.util.ArrayList;
-import io.crossdock.plan.Expressions;
-import io.crossdock.plan.ScanSource;
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import io.crossdock.plan.Column;
-import io.crossdock.plan.EvaluationContext;
-import java.util.List;
-import io.crossdock.plan.ComparisonOperator;
-import java.util.stream.Stream;
-import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.ScalarValue;
-import java.util.Set;
-import java.util.Map;
 import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.PhysicalType;
-import io.crossdock.plan.IdAllocator;
-import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.decorrelation.Repeatability;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.PhysicalType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Restricts a large scan to the values of the small input that it is joined with, such as a scalar
  * subquery or a filtered calendar. A query finds their range before the scan's files are listed.
@@ -42,7 +43,9 @@ public final class SubqueryRanges {
   /** The small input is computed twice, which must cost little even if nothing is pruned. */
   private static final double MAX_SCANNED_FRACTION = 0.02;
 
-  /** For a {@code min} or {@code max} of one column, which an incremental load takes of its target. */
+  /**
+   * For a {@code min} or {@code max} of one column, which an incremental load takes of its target.
+   */
   private static final double MAX_SCANNED_FRACTION_FOR_EXTREMES = 1.1;
 
   /** An unfiltered table with more keys is a dimension, which covers all values. */
@@ -82,7 +85,8 @@ public final class SubqueryRanges {
     }
     visitNode(
         new PredicatePushdown(simplifier)
-            .pushPredicates(new AliasRemover(idAllocator).removeAliases(simplifier.simplifyPlan(plan))),
+            .pushPredicates(
+                new AliasRemover(idAllocator).removeAliases(simplifier.simplifyPlan(plan))),
         new HashSet<>());
     return boundsByScanId.isEmpty() ? plan : addBounds(plan);
   }
@@ -94,7 +98,12 @@ public final class SubqueryRanges {
     node.getInputs().forEach(input -> visitNode(input, visitedIds));
     if (node instanceof Join join) {
       for (Expression conjunct : Plans.getConjuncts(join)) {
-        if (conjunct instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
+        if (conjunct
+                instanceof
+                Expression.Comparison(
+                    ComparisonOperator operator,
+                    Expression left,
+                    Expression right)
             && operator != ComparisonOperator.NOT_EQUAL
             && operator != ComparisonOperator.NOT_DISTINCT
             && left.type().equals(right.type())
@@ -106,14 +115,17 @@ public final class SubqueryRanges {
     }
   }
 
-  private void restrictOperand(Join join, Expression operand, ComparisonOperator operator, Expression value) {
+  private void restrictOperand(
+      Join join, Expression operand, ComparisonOperator operator, Expression value) {
     Set<Column> columns = Expressions.findColumns(operand);
     if (columns.size() != 1 || Expressions.findColumns(value).isEmpty()) {
       return;
     }
     Column key = columns.iterator().next();
     TableScan scan = JoinRangeInference.findRestrictableScan(join, key);
-    PlanNode source = findSource(join.left().getOutputColumns().contains(key) ? join.right() : join.left(), value);
+    PlanNode source =
+        findSource(
+            join.left().getOutputColumns().contains(key) ? join.right() : join.left(), value);
     if (scan == null
         || source == null
         || !(value.type().getPhysicalType() == PhysicalType.INT
@@ -184,12 +196,15 @@ public final class SubqueryRanges {
             && source.findNodes(PlanNode.Aggregate.class).stream()
                 .allMatch(aggregate ->
                     aggregate.groupKeys().isEmpty()
-                        && aggregate.calls().stream().allMatch(call -> Set.of("min", "max").contains(call.name())));
+                        && aggregate.calls().stream()
+                            .allMatch(call -> Set.of("min", "max").contains(call.name())));
     return estimator.countScannedRows(source)
         <= rowCount * (isExtreme ? MAX_SCANNED_FRACTION_FOR_EXTREMES : MAX_SCANNED_FRACTION);
   }
 
-  /** Returns the minimum and the maximum, which are NULL without a value, or nothing after an error. */
+  /**
+   * Returns the minimum and the maximum, which are NULL without a value, or nothing after an error.
+   */
   private List<ScalarValue> findRange(PlanNode source, Expression value) {
     Column column = idAllocator.createColumn("value", value.type());
     try {
@@ -198,7 +213,9 @@ public final class SubqueryRanges {
               new PlanNode.Project(source, List.of(new PlanNode.Assignment(column, value))),
               List.of(),
               Stream.of("min", "max")
-                  .map(name -> AggregateCall.of(idAllocator.createColumn(name, value.type()), name, List.of(column)))
+                  .map(name ->
+                      AggregateCall.of(
+                          idAllocator.createColumn(name, value.type()), name, List.of(column)))
                   .toList()));
     } catch (QueryException e) {
       // The statement reports a data exception or a cardinality violation if it reaches that row.
@@ -210,18 +227,25 @@ public final class SubqueryRanges {
   }
 
   /** Returns only comparisons of the column itself, which prune files and cannot fail. */
-  private List<Expression> createBounds(Expression operand, ComparisonOperator operator, ScalarValue bound) {
+  private List<Expression> createBounds(
+      Expression operand, ComparisonOperator operator, ScalarValue bound) {
     return Expressions.splitConjuncts(
             simplifier.simplifyExpression(
-                new Expression.Comparison(operator, operand, new Expression.Literal(operand.type(), bound))))
+                new Expression.Comparison(
+                    operator, operand, new Expression.Literal(operand.type(), bound))))
         .stream()
-        .filter(conjunct -> conjunct instanceof Expression.Comparison(_, Column _, Expression.Literal _))
+        .filter(conjunct ->
+            conjunct instanceof Expression.Comparison(_, Column _, Expression.Literal _))
         .toList();
   }
 
   private PlanNode addBounds(PlanNode node) {
     return node instanceof TableScan scan
-        ? Plans.addFilter(scan, boundsByScanId.getOrDefault(scan.scanId(), List.of()).stream().filter(bound -> Plans.readsOnly(bound, scan.outputs())).toList())
+        ? Plans.addFilter(
+            scan,
+            boundsByScanId.getOrDefault(scan.scanId(), List.of()).stream()
+                .filter(bound -> Plans.readsOnly(bound, scan.outputs()))
+                .toList())
         : Plans.mapChangedInputs(node, this::addBounds);
   }
 }

@@ -1,20 +1,21 @@
 package io.crossdock.sql.optimizer.stage;
 
-import java.util.List;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.JoinKey;
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.ComparisonOperator;
-import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.vector.DataType;
-import io.crossdock.sql.optimizer.cost.CostModel;
-import io.crossdock.plan.IdAllocator;
-import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Join;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.sql.optimizer.cost.CostModel;
+import io.crossdock.vector.DataType;
+import java.util.List;
+
 /**
  * Lets the mark join of {@code NOT IN} be partitioned. A NULL or an empty subquery affects every
  * row, so the join only tests for an equal key, and all tasks get the subquery's two counts.
@@ -69,17 +70,21 @@ public record NotInPartitioner(
             List.of(
                 new Expression.When(
                     new Expression.Comparison(
-                        ComparisonOperator.EQUAL, rowCount, Expression.Literal.ofLong(DataType.BIGINT, 0)),
+                        ComparisonOperator.EQUAL,
+                        rowCount,
+                        Expression.Literal.ofLong(DataType.BIGINT, 0)),
                     isAbsent),
                 new Expression.When(new Expression.IsNull(key.left()), unknown),
                 new Expression.When(hasEqualKey, hasEqualKey),
                 new Expression.When(
-                    new Expression.Comparison(ComparisonOperator.LESS, valueCount, rowCount), unknown)),
+                    new Expression.Comparison(ComparisonOperator.LESS, valueCount, rowCount),
+                    unknown)),
             isAbsent);
     return new PlanNode.Project(
         Join.of(JoinType.INNER, marked, counts, null, null),
         join.outputs().stream()
-            .map(column -> new PlanNode.Assignment(column, column.equals(join.markColumn()) ? mark : column))
+            .map(column ->
+                new PlanNode.Assignment(column, column.equals(join.markColumn()) ? mark : column))
             .toList());
   }
 }

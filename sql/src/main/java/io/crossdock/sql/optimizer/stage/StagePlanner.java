@@ -372,21 +372,28 @@ public final class StagePlanner {
   }
 
   private Fragment exchangeStates(Fragment states, List<Column> keys, Aggregate aggregate) {
-    Fragment reader = stages.addExchange(
-        states,
-        prefersSingleFinalStep(aggregate) ? List.of() : keys,
-        Math.min(
-                estimator.getRowCount(aggregate.input()) * (aggregate.step().readsStates() ? 4 : 1),
-                Math.max(4, settings.workerCount() / 4) * estimator.getRowCount(aggregate))
-            * CardinalityEstimator.getRowBytes(states.root()));
+    Fragment reader =
+        stages.addExchange(
+            states,
+            prefersSingleFinalStep(aggregate) ? List.of() : keys,
+            Math.min(
+                    estimator.getRowCount(aggregate.input())
+                        * (aggregate.step().readsStates() ? 4 : 1),
+                    Math.max(4, settings.workerCount() / 4) * estimator.getRowCount(aggregate))
+                * CardinalityEstimator.getRowBytes(states.root()));
     return !keys.isEmpty() && reader.distribution() == Distribution.SINGLE
         ? checkSize(reader, aggregate, estimateStates(aggregate))
         : reader;
   }
 
-  /** Returns a fragment that reads all rows of {@code input}, which computes {@code logicalNode}. */
+  /**
+   * Returns a fragment that reads all rows of {@code input}, which computes {@code logicalNode}.
+   */
   private Fragment readAllRows(Fragment input, PlanNode logicalNode, double byteCount) {
-    return checkSize(stages.addExchange(input, List.of(), byteCount), logicalNode, estimator.getSize(logicalNode));
+    return checkSize(
+        stages.addExchange(input, List.of(), byteCount),
+        logicalNode,
+        estimator.getSize(logicalNode));
   }
 
   /** Records that the plan relies on a low {@code size} of the stage that {@code reader} reads. */
@@ -438,7 +445,10 @@ public final class StagePlanner {
                 costModel,
                 idAllocator,
                 join,
-                () -> (ExchangeRead) checkSize(buildStage.get(), join.right(), estimator.getSize(join.right())).root())
+                () ->
+                    (ExchangeRead)
+                        checkSize(buildStage.get(), join.right(), estimator.getSize(join.right()))
+                            .root())
             .reduceProbe();
     return reduced == join.left()
         ? distributeJoin(join, planNode(reduced), build)
