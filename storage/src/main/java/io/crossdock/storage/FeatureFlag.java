@@ -36,6 +36,9 @@ public enum FeatureFlag {
   /** Workers index the columns of frequent lookups. */
   KEY_INDEXES,
 
+  /** The replica of a large shuffle is a copy of each range on the worker that will read it. */
+  RANGE_COPIES,
+
   /** Workers keep the hash tables of table data for later joins. */
   HASH_TABLE_CACHE,
 

@@ -148,7 +148,8 @@ final class ShuffleInputs implements AutoCloseable {
                 context.getIoClass(),
                 false,
                 maxBytes)
-            .withRoute(assignment.relayRoutes().get(read.stageId()));
+            .withRoute(assignment.relayRoutes().get(read.stageId()))
+            .withRangeHolders(commits.getDeployment().rangeHolders().get(read.stageId()));
     return commits.getDeployment().hasSmallInputs() ? options.withLane(Lane.SHORT_QUERY) : options;
   }
 
