@@ -59,6 +59,7 @@ public final class StreamJobs {
    * job's other outputs continue.
    */
   public static void restartOutput(MetadataTransaction transaction, String outputId) {
+    Rescale.removeRescale(transaction, outputId);
     transaction.put(
         StreamCatalog.OUTPUTS,
         outputId,

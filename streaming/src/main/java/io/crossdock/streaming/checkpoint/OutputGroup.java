@@ -5,6 +5,7 @@ import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import java.util.ArrayList;
@@ -53,11 +54,16 @@ record OutputGroup(List<StreamOutput> members, Map<String, Long> versions) {
     return versions.keySet();
   }
 
+  boolean hasOtherVersions(MetadataSnapshot snapshot) {
+    return versions.entrySet().stream()
+        .anyMatch(entry -> getVersion(snapshot, entry.getKey()) != entry.getValue());
+  }
+
   /** Returns the members that have changed in {@code snapshot}, and their readers at any depth. */
   Set<String> findStaleIds(MetadataSnapshot snapshot) {
     Set<String> staleIds = new HashSet<>();
     versions.forEach((outputId, version) -> {
-      if (getVersion(snapshot, outputId) != version) {
+      if (!Rescale.acceptsVersion(snapshot, outputId, version)) {
         staleIds.add(outputId);
       }
     });
