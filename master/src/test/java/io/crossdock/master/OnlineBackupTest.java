@@ -4,6 +4,7 @@ import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.crossdock.catalog.TableStore;
@@ -26,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -98,6 +100,29 @@ class OnlineBackupTest {
             restoreCluster("earlier", listFiles("backup", "\\.backup").getFirst(), 1);
         Session session = cluster.openSession("master-1")) {
       assertThat(runSql(session, TOTALS)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void refusesToOmitAddedFilesUnlessAnOptionAcceptsThat() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      Path file = directory.resolve("added.parquet");
+      runSql(session, "COPY (SELECT 7 AS id) TO '%s' (FORMAT parquet)".formatted(file));
+      runSql(session, "CREATE TABLE added (id int); CREATE TABLE own AS SELECT 1 AS id");
+      runSql(session, "CALL system.add_files('added', '%s')".formatted(file));
+      assertThatThrownBy(() -> writeBackup(session))
+          .hasMessageContainingAll("[public.added]", "external_files");
+      runSql(session, formatBackup() + " WITH (external_files = 'omit')");
+
+      runSql(session, "CALL system.rewrite_data_files('added', true)");
+      runSql(session, "CALL system.expire_snapshots('added')");
+      writeBackup(session);
+      Files.delete(file);
+    }
+    try (InProcessCluster cluster = restoreCluster("restored", directory.resolve("backup"), 1);
+        Session session = cluster.openSession("master-1")) {
+      assertThat(runSql(session, "TABLE added")).containsExactly("7");
     }
   }
 
@@ -195,6 +220,7 @@ class OnlineBackupTest {
           };
       BackupWriter.writeBackup(
           directory.resolve("backup").toString(),
+          Map.of(),
           TestConfigs.buildConfig(
               "master-1",
               TestConfigs.allocateAddresses(List.of("master-1")),
