@@ -22,6 +22,7 @@ import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
 import io.crossdock.vector.DataType;
@@ -191,7 +192,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
             .root();
     DistributedPlan stages =
         new Optimizer(schema, idAllocator, context, settings)
-            .optimize(addRoot.apply(plan), copyAdvisor);
+            .optimize(addRoot.apply(plan), copyAdvisor, new SizeFeedback());
     return String.join("\n", PlanPrinter.formatPlan(stages)) + "\n";
   }
 
