@@ -1,6 +1,5 @@
 package io.crossdock.formats;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.plan.table.TableColumn;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts a line of UTF-8 bytes if it is one JSON object that {@link JsonRecords} would accept,

@@ -1,7 +1,5 @@
 package io.crossdock.master.statement;
 
-import java.util.zip.GZIPOutputStream;
-import java.io.OutputStream;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,11 +11,13 @@ import io.crossdock.master.session.Session;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStores;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
