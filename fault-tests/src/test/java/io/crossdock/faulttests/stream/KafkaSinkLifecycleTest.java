@@ -1,8 +1,8 @@
 package io.crossdock.faulttests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;
@@ -67,7 +67,7 @@ class KafkaSinkLifecycleTest {
   }
 
   @Test
-  void dropOfARunningSinkWaitsOnlyForItsEarlierMessages() throws Exception {
+  void dropDoesNotCommitIfItsSinkHasSinceCommittedMessages() throws Exception {
     fixture.createSource("pulses", 1, "v INTEGER");
     SinkTopic topic = new SinkTopic(fixture, "busy", 1);
     fixture.executeSql(topic.formatCreateSink("SELECT v FROM pulses"));
@@ -78,11 +78,10 @@ class KafkaSinkLifecycleTest {
       statement.execute("BEGIN; DROP SINK busy");
       // The commit meets a message that no publication can remove.
       loseProgress("busy", "pulses");
-      statement.execute("COMMIT");
+      assertThatThrownBy(() -> statement.execute("COMMIT"))
+          .hasMessageContaining("has not published");
     }
-    fixture.assertRows("SELECT name FROM system.streams WHERE name = 'busy'");
-    assertThat(topic.readPublishedRecords()).hasSize(1);
-    fixture.assertRefused(topic.formatCreateSink("SELECT v FROM pulses", RESUME), "0A000");
+    fixture.assertRows("SELECT state FROM system.streams WHERE name = 'busy'", "failed");
   }
 
   @Test
@@ -99,6 +98,30 @@ class KafkaSinkLifecycleTest {
     fixture.assertRefused("DROP SOURCE blocked_events CASCADE", "55000");
     fixture.executeSql("DROP SINK blocked FORCE");
     fixture.assertRefused(topic.formatCreateSink(query, RESUME), "0A000");
+  }
+
+  @Test
+  void dropPausesARunningSinkUntilItsTransactionEnds() throws Exception {
+    fixture.createSource("active_events", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "active", 1);
+    String query = "SELECT v FROM active_events";
+    String stateQuery = "SELECT state FROM system.streams WHERE name = 'active'";
+    fixture.executeSql(topic.formatCreateSink(query));
+    try (Connection connection = fixture.getCluster().openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; DROP SINK active");
+      assertThat(fixture.queryRows(stateQuery)).containsExactly("paused");
+      statement.execute("ROLLBACK");
+      assertThat(fixture.queryRows(stateQuery)).containsExactly("running");
+
+      fixture.sendValues("active_events", 1);
+      fixture.waitUntilCommitted("active");
+      statement.execute("BEGIN; DROP SINK active");
+      fixture.sendValues("active_events", 2);
+      statement.execute("COMMIT");
+    }
+    fixture.executeSql(topic.formatCreateSink(query, RESUME));
+    assertThat(topic.readMessages()).containsExactly("null {'v':1}", "null {'v':2}");
   }
 
   @Test
@@ -273,7 +296,6 @@ class KafkaSinkLifecycleTest {
   }
 
   @Test
-  @ExpectedFailure("the messages of both successors.*could not find.*:-2")
   void secondSuccessorResumesAtItsOwnOffsetsAfterTheDropOfTheFirst() throws Exception {
     fixture.createSource("departures", 1, "v INTEGER");
     SinkTopic topic = new SinkTopic(fixture, "split_signs", 1);

@@ -3,8 +3,9 @@ package io.crossdock.master.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.metastore.catalog.MisdatedPeriod;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -17,6 +18,7 @@ class CommitClockTest {
   private long masterErrorSeconds;
   private List<Long> workerMillis = List.of();
 
+  private final List<MisdatedPeriod> periods = new ArrayList<>();
   private final CommitClock clock =
       new CommitClock(
           () -> Instant.ofEpochSecond(START_SECONDS + elapsedSeconds + masterErrorSeconds),
@@ -26,7 +28,8 @@ class CommitClockTest {
               return TimeUnit.SECONDS.toNanos(elapsedSeconds);
             }
           },
-          () -> workerMillis);
+          () -> workerMillis,
+          periods::add);
 
   /**
    * Returns the error of a commit's time a minute later, 5 s after another commit. All errors are
@@ -67,9 +70,13 @@ class CommitClockTest {
   }
 
   @Test
-  @ExpectedFailure("the error of the date")
-  void correctsAMasterAndItsFirstWorkerThatStartBehind() {
-    assertThat(measureError(-400_000, -400_000)).as("the error of the date").isBetween(-5L, 0L);
+  void reportsTheDatesOfAMasterAndItsFirstWorkerThatStartBehind() {
+    measureError(-400_000, -400_000);
+    measureError(-400_000, -400_000, 0);
+    assertThat(measureError(-400_000, -400_000, 0, 0, 0)).isZero();
+    Instant firstDate = Instant.ofEpochSecond(START_SECONDS + 60 - 400_000);
+    assertThat(periods)
+        .containsExactly(new MisdatedPeriod(firstDate, firstDate.plusSeconds(120), 400_000_000));
   }
 
   @Test
@@ -99,6 +106,7 @@ class CommitClockTest {
       assertThat(measureError(0, 0, 0)).isEqualTo(900);
     }
     assertThat(measureError(0, 0, 0)).isZero();
+    assertThat(periods).isEmpty();
   }
 
   @Test

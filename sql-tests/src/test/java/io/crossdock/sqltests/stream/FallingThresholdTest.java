@@ -2,10 +2,10 @@ package io.crossdock.sqltests.stream;
 
 import static io.crossdock.sqltests.stream.IncrementalViewTest.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.sql.stream.StreamTarget;
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,10 +81,11 @@ class FallingThresholdTest {
   }
 
   @Test
-  @ExpectedFailure("step 8")
-  void viewFollowsAFallBeforeALookup() throws IOException {
-    viewFollowsLocalTimeInAutumn(
-        "SELECT a.* FROM (SELECT * FROM x WHERE ts < %s) a LEFT JOIN stored USING (k)");
+  void refusesAFallBeforeALookup() {
+    assertThatThrownBy(() ->
+            viewFollowsLocalTimeInAutumn(
+                "SELECT a.* FROM (SELECT * FROM x WHERE ts < %s) a LEFT JOIN stored USING (k)"))
+        .hasMessageContainingAll("before the lookup of a table", "now() - INTERVAL '24 hours'");
   }
 
   /** The last step is past all events, so each reader then has its query's whole result. */

@@ -12,6 +12,7 @@ import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;
 import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.PackPrefix;
+import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
@@ -294,7 +295,7 @@ final class CheckpointLog {
         .forEach((outputId, version) -> {
           var _ = transaction.get(StreamCatalog.OUTPUTS, outputId);
           if (!deployment.getStaleIds().contains(outputId)
-              && OutputGroup.getVersion(transaction.getSnapshot(), outputId) != version) {
+              && !Rescale.acceptsVersion(transaction.getSnapshot(), outputId, version)) {
             throw new OutputsChangedException();
           }
         });
