@@ -34,6 +34,10 @@ class StoredSchemaTest {
   /** The decoder ignores these components. Each has a test below. */
   private static final Set<String> IGNORED_LINES = Set.of("Stage.cacheLayout: String");
 
+  /** Only the job that builds a projection has these components, and no release has stored one. */
+  private static final Set<String> UNSTORED_LINES =
+      Set.of("Build.workerNamesByBucket: Map<Integer, String>", "CopyPart.directoryHashes: Set<Long>");
+
   private record CachedStage(
       int id,
       PlanNode root,
@@ -79,7 +83,7 @@ class StoredSchemaTest {
         .isNotEmpty()
         .filteredOn(line -> !currentLines.contains(line))
         .as("released names that need a @TypeTag or a migration")
-        .isSubsetOf(Sets.union(MIGRATED_LINES, IGNORED_LINES));
+        .isSubsetOf(Sets.union(MIGRATED_LINES, Sets.union(IGNORED_LINES, UNSTORED_LINES)));
     for (String ignored : IGNORED_LINES) {
       assertThat(currentLines)
           .as("a component with an ignored name would receive the stored values")

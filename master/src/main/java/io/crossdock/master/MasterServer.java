@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.scheduler.derived.ProjectionRow;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -300,6 +301,8 @@ public final class MasterServer implements AutoCloseable {
         new SystemTable<>(
             "job_runs", DurableJobManager.RunRow.class, false, durableJobs::listRuns));
     systemCatalog.addTable(
+        new SystemTable<>("projections", ProjectionRow.class, true, derivedCatalog::listProjections));
+    systemCatalog.addTable(
         new SystemTable<>("stages", StageSummary.class, true, scheduler::listStages));
     systemCatalog.addTable(
         new SystemTable<>(
@@ -380,6 +383,7 @@ public final class MasterServer implements AutoCloseable {
             collector.start(warehouse.getLease());
             clockQuorum.start();
             placement.start();
+            derivedCatalog.start();
             expirer.start();
             history.start();
             interruptedJobs.start();

@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import java.util.stream.Stream;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
@@ -42,10 +43,12 @@ final class DerivedDataTest {
   private static final long SEED = Long.getLong("crossdock.seed", 1);
   private static final String COPY_COUNTER = "sorted_copy_open_count";
   private static final String BUCKET_COUNTER = "bucketed_copy_read_bytes";
+  private static final String BUILT_ROW_COUNTER = "bucketed_copy_written_row_count";
   private static final String INDEX_COUNTER = "key_index_search_count";
   private static final String AGGREGATE_COUNTER = "aggregate_cache_hit_count";
   private static final String JOIN =
       "SELECT count(*), count(s.id), count(p.id), sum(s.amount * p.weight), max(p.owner), max(CAST(p.due AS text)) FROM scans s FULL JOIN parcels p ON s.id = p.id";
+  private static final String GROUPED_TAGS = "SELECT max(total) FROM (SELECT sum(weight) AS total FROM parcels GROUP BY tag) t";
   private static final String LOOKUP =
       "SELECT * FROM parcels WHERE owner = 'owner-4242' ORDER BY id, weight";
   private static final String FREQUENT_FILTER =
@@ -208,30 +211,73 @@ final class DerivedDataTest {
 
   @Test
   void aWorkerLossCausesNoScanOnceTheBucketsHaveReplicas() throws IOException {
-    String query =
-        "SELECT max(total) FROM (SELECT sum(weight) AS total FROM parcels GROUP BY tag) t";
-    BooleanSupplier scansNoRow =
-        () ->
-            runSql(derived, "EXPLAIN ANALYZE " + query).stream()
-                .noneMatch(line -> line.matches(".*Scan .*rows=.*"));
-    waitUntil(scansNoRow);
-    waitUntil(this::hasReplicaOfEachEntry);
-    long builtRowCount = readCounter("bucketed_copy_written_row_count");
+    waitUntil(this::scansNoRow);
+    waitUntil(this::hasReplicaOfEachBucket);
+    long builtRowCount = readCounter(BUILT_ROW_COUNTER);
     cluster.stopWorker("worker-2");
-    compareResults(query);
-    waitUntil(scansNoRow);
+    compareResults(GROUPED_TAGS);
+    waitUntil(this::scansNoRow);
     cluster.startWorker("worker-2");
-    waitUntil(this::hasReplicaOfEachEntry);
-    compareResults(query);
-    assertThat(readCounter("bucketed_copy_written_row_count")).isEqualTo(builtRowCount);
+    waitUntil(this::hasReplicaOfEachBucket);
+    compareResults(GROUPED_TAGS);
+    assertThat(readCounter(BUILT_ROW_COUNTER)).isEqualTo(builtRowCount);
   }
 
-  private boolean hasReplicaOfEachEntry() {
-    return listEntryFiles().stream()
-        .collect(Collectors.groupingBy(file -> file.toFile().length(), Collectors.counting()))
-        .values()
-        .stream()
-        .allMatch(count -> count > 1);
+  private boolean scansNoRow() {
+    return runSql(derived, "EXPLAIN ANALYZE " + GROUPED_TAGS).stream().noneMatch(line -> line.matches(".*Scan .*rows=.*"));
+  }
+
+  private boolean hasReplicaOfEachBucket() {
+    return runSql(reference, "SELECT bool_and(replicated_bucket_count = bucket_count) FROM system.projections")
+        .getFirst()
+        .startsWith("t");
+  }
+
+  @Test
+  void secondStatementMovesItsRowsOnlyIntoTheProjection() {
+    compareResults(GROUPED_TAGS);
+    assertThat(runSql(reference, "SELECT count(*) FROM system.projections")).containsExactly("0");
+    assertThat(scansNoRow()).isTrue();
+    assertThat(runSql(reference, "SELECT table_name || ': ' || key_names || ': ' || file_count FROM system.projections"))
+        .containsExactly("public.parcels: tag: 4");
+    runSql(reference, "CREATE ROLE analyst LOGIN PASSWORD 'analyst-password'");
+    assertSqlState(openDerivedSession("analyst"), "SELECT * FROM system.projections", "42501");
+  }
+
+  @Test
+  void projectionSurvivesRestartOfAllWorkersAndGrowthOfTheCluster() throws IOException {
+    waitUntil(this::scansNoRow);
+    waitUntil(this::hasReplicaOfEachBucket);
+    long builtRowCount = readCounter(BUILT_ROW_COUNTER);
+    for (int index = 1; index <= 3; index++) {
+      cluster.stopWorker("worker-" + index);
+    }
+    for (int index = 1; index <= 3; index++) {
+      cluster.startWorker("worker-" + index);
+    }
+    waitUntil(this::hasReplicaOfEachBucket);
+    assertThat(scansNoRow()).isTrue();
+
+    for (int index = 4; index <= 7; index++) {
+      cluster.startWorker("worker-" + index);
+    }
+    waitUntil(() -> {
+      compareResults(GROUPED_TAGS);
+      return IntStream.rangeClosed(4, 7).noneMatch(index -> listEntryFiles(index).isEmpty()) && hasReplicaOfEachBucket();
+    });
+    assertThat(scansNoRow()).isTrue();
+    assertThat(readCounter(BUILT_ROW_COUNTER)).isEqualTo(builtRowCount);
+  }
+
+  @Test
+  void workerThatReturnsAfterErasureDeletesItsBuckets() throws IOException {
+    waitUntil(this::scansNoRow);
+    cluster.stopWorker("worker-2");
+    assertThat(listEntryFiles(2)).isNotEmpty();
+    runSql(reference, "DROP TABLE parcels");
+    waitUntil(() -> listEntryFiles(1).isEmpty());
+    cluster.startWorker("worker-2");
+    waitUntil(() -> listEntryFiles().isEmpty());
   }
 
   @Test
@@ -241,13 +287,14 @@ final class DerivedDataTest {
         "CREATE TABLE visits AS SELECT CASE i % 2 WHEN 0 THEN 7 ELSE i * 7919 % 70001 END::text AS id, i FROM generate_series(1, 60000) t(i)");
     String query =
         "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY id ORDER BY i) AS r FROM visits) t";
-    compareResults(query);
-    compareResults(query);
-    waitUntil(() -> listEntryFiles().size() >= 12);
-    // The builder starts this copy only when it knows the buckets of the smaller table.
-    compareUntilUsed(JOIN, BUCKET_COUNTER);
+    long startRowCount = readCounter(BUILT_ROW_COUNTER);
+    waitUntil(() -> {
+      compareResults(query);
+      return readCounter(BUILT_ROW_COUNTER) > startRowCount;
+    });
     assertThat(runSql(derived, "EXPLAIN " + query))
         .noneMatch(line -> line.contains("bucketed copy"));
+    waitUntil(() -> listEntryFiles().isEmpty());
   }
 
   @Test
@@ -358,8 +405,12 @@ final class DerivedDataTest {
   }
 
   private List<Path> listEntryFiles() {
-    return IntStream.rangeClosed(1, 3)
-        .mapToObj(index -> directory.resolve("worker-" + index, "derived").toFile().listFiles())
+    return IntStream.rangeClosed(1, 3).boxed().flatMap(index -> listEntryFiles(index).stream()).toList();
+  }
+
+  private List<Path> listEntryFiles(int workerIndex) {
+    return Stream.of("derived", "cache")
+        .map(name -> directory.resolve("worker-" + workerIndex, name).toFile().listFiles())
         .filter(Objects::nonNull)
         .flatMap(Arrays::stream)
         .map(File::toPath)

@@ -1,6 +1,7 @@
 package io.crossdock.worker;
 
-import io.crossdock.connectors.bucket.BucketFile;
+import io.crossdock.connectors.bucket.BucketStore.BucketId;
+import io.crossdock.connectors.bucket.BucketLoader;
 import io.crossdock.connectors.bucket.BucketScanner;
 import io.crossdock.connectors.bucket.BucketStore;
 import io.crossdock.connectors.bucket.BucketWriter;
@@ -36,6 +37,8 @@ final class ExchangeInputs {
    */
   private static final int BUILD_MEMORY_DIVISOR = 3;
 
+  private static final long MAX_READ_AHEAD_BYTES = 16 << 20;
+
   private final SharedTaskState task;
   private final BucketStore store;
   private final Map<Integer, BucketScanner> scannersByStageId = new HashMap<>();
@@ -52,23 +55,20 @@ final class ExchangeInputs {
       return task.inputs.openRead(read, partitions);
     }
     BucketedCopy.Build build = exchange.getCopy().build();
-    if (build != null) {
+    int bucket = partitions.first();
+    if (build != null && build.buckets().containsHash(bucket)) {
       WorkerConfig config = task.worker.config();
       long maxMemoryBytes = config.memoryBytes() / config.coreCount() / BUILD_MEMORY_DIVISOR;
       return new Pipeline(
-          task.inputs.openRead(read, partitions),
-          new BucketWriter(
-              build.part(),
-              partitions.first(),
-              maxMemoryBytes,
-              store,
-              task.worker.ioScheduler(),
-              task.context));
+          task.inputs.openRead(read, partitions), new BucketWriter(build, bucket, maxMemoryBytes, store, task.context));
+    } else if (build != null) {
+      // No producer has rows of this bucket.
+      return task.inputs.openRead(read, partitions);
     }
-    // All sources are opened at once, so that their reads overlap.
+    // Both sources are opened at once, so that their reads overlap.
     Deque<SourceOperator> sources = new ArrayDeque<>();
     try {
-      openBuckets(exchange, partitions.first(), sources);
+      sources.add(openBuckets(exchange, bucket));
       if (exchange.hasShuffledRows()) {
         sources.add(task.inputs.openRead(read, partitions));
       }
@@ -89,41 +89,31 @@ final class ExchangeInputs {
     };
   }
 
-  private void openBuckets(
-      CopyExchange exchange, int partition, Collection<SourceOperator> sources) {
-    int partitionsPerBucket = exchange.stage().partitionCount() / exchange.getCopy().bucketCount();
-    int bucket = partition / partitionsPerBucket;
-    int storedCount = CopyPart.PARTITIONS_PER_BUCKET / partitionsPerBucket;
-    int firstStored = partition % partitionsPerBucket * storedCount;
+  private SourceOperator openBuckets(CopyExchange exchange, int bucket) {
     BucketScanner scanner =
         scannersByStageId.computeIfAbsent(
             exchange.stage().id(),
-            _ -> new BucketScanner(exchange.getScan(), task.worker.ioScheduler(), task.context));
-    for (CopyExchange.PartTasks part : exchange.parts()) {
-      if (part.shuffledBuckets().contains(bucket)) {
-        continue;
-      }
-      BucketFile file = store.acquireBucket(part.partId(), bucket);
-      if (file == null) {
-        throw createMissException(part.partId(), bucket, "is not on this worker");
-      }
-      sources.add(
-          scanner.openPartitions(
-              file,
-              firstStored,
-              firstStored + storedCount,
-              () -> {
-                store.discardBucket(file);
-                return createMissException(part.partId(), bucket, "has a wrong checksum");
-              }));
-    }
+            _ ->
+                new BucketScanner(
+                    exchange.getScan(),
+                    new BucketLoader(store, task.worker.connectors().getParquetConnector(), task.context),
+                    task.context.getBufferBytes(MAX_READ_AHEAD_BYTES),
+                    task.context));
+    return scanner.openBuckets(
+        exchange.parts().stream()
+            .filter(part -> !part.shuffledBuckets().containsHash(bucket))
+            .map(part ->
+                new BucketScanner.Bucket(
+                    new BucketId(part.partId(), bucket, exchange.getCopy().bucketCount()), part.columns(), part.runColumn()))
+            .toList(),
+        this::createMissException);
   }
 
-  private SegmentLostException createMissException(String partId, int bucket, String cause) {
+  private SegmentLostException createMissException(BucketId id, Throwable cause) {
     MISS_COUNT.add(1);
     return new SegmentLostException(
-        new SegmentId(task.message.jobId(), CopyExchange.MISSING_SEGMENT_PREFIX + partId),
-        "bucket %d of the copy part %s %s".formatted(bucket, partId, cause));
+        new SegmentId(task.message.jobId(), new CopyExchange.MissingBucket(id.partId(), id.bucket()).formatSegmentName()),
+        "no replica has supplied %s: %s".formatted(id.getLocation(), cause.getMessage()));
   }
 
   /**
@@ -139,7 +129,7 @@ final class ExchangeInputs {
     for (CopyExchange.PartTasks part : exchange.parts()) {
       if (taskIndex >= part.firstTask()
           && taskIndex < part.endTask()
-          && part.shuffledBuckets().size() < bucketCount) {
+          && part.shuffledBuckets().streamShards().count() < bucketCount) {
         Stage stage = exchange.stage();
         int[] keyIndexes =
             stage.partitionKeys().stream()
@@ -150,7 +140,7 @@ final class ExchangeInputs {
             new PartitionFilter(
                 stage.root().getOutputTypes(),
                 new RowPartitioner(keyIndexes, bucketCount, stage.keepsPages()),
-                List.copyOf(part.shuffledBuckets())));
+                part.shuffledBuckets().streamShards().boxed().toList()));
       }
     }
     return rows;

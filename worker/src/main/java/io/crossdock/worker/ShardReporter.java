@@ -16,10 +16,12 @@ import java.util.Map;
 final class ShardReporter {
   private final long storeId;
   private final ShardStore shardStore;
+  private final Runnable bucketReporter;
 
-  ShardReporter(long storeId, ShardStore shardStore) {
+  ShardReporter(long storeId, ShardStore shardStore, Runnable bucketReporter) {
     this.storeId = storeId;
     this.shardStore = shardStore;
+    this.bucketReporter = bucketReporter;
   }
 
   void registerHandlers(WorkerContext context, PeerDirectory peers) {
@@ -44,6 +46,8 @@ final class ShardReporter {
   void reportShards(List<Connection> masters) {
     ShardReport report =
         new ShardReport(storeId, shardStore.hasData(), shardStore.getFilledShards());
+    // The map can make this worker a replica at once, so its buckets must be known by then.
+    bucketReporter.run();
     masters.forEach(master -> master.send(Lane.CONTROL, report));
   }
 

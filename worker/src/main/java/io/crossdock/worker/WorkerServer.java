@@ -30,6 +30,9 @@ import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
+import io.crossdock.protocol.derived.LiveParts;
+import io.crossdock.protocol.placement.ShardReport;
+import io.crossdock.protocol.placement.UpdateMap;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
@@ -92,6 +95,7 @@ public final class WorkerServer implements AutoCloseable {
   private final ShardStore shardStore;
   private final ShardReporter shardReporter;
   private final DerivedDataService derivedData;
+  private final LocalBuckets buckets;
   private final TaskManager tasks;
   private final StreamWorker streams;
   private final PeerDirectory peers;
@@ -135,11 +139,10 @@ public final class WorkerServer implements AutoCloseable {
     EntryStore derivedEntries =
         new EntryStore(
             dataDirectory.getDerivedDirectory(),
-            config.getDerivedDataLimitBytes(),
+            config.diskCacheBytes(),
             shardStore::getReclaimableBytes,
             Ticker.systemTicker());
     CopyReaders copyReaders = new CopyReaders(derivedEntries, transport);
-    LocalBuckets buckets = new LocalBuckets(derivedEntries);
     // The column cache registers its evictor first, so it yields to the segments of running jobs.
     Connectors connectors =
         new Connectors(
@@ -150,6 +153,7 @@ public final class WorkerServer implements AutoCloseable {
             memoryPool,
             new SecretCipher(config.nodeSecret()),
             config.isColumnCacheEnabled());
+    buckets = new LocalBuckets(shardStore, config.diskCacheBytes() + config.diskCacheGrowthBytes(), connectors::evictFiles);
     SegmentStore store =
         new SegmentStore(
             dataDirectory.getSegmentDirectory(),
@@ -172,7 +176,7 @@ public final class WorkerServer implements AutoCloseable {
             new JoinInputCache(memoryPool, Ticker.systemTicker()),
             buckets);
 
-    derivedData = new DerivedDataService(context, copyReaders, buckets);
+    derivedData = new DerivedDataService(context, copyReaders);
     tasks = new TaskManager(context);
     streams = new StreamWorker(context);
     peers = new PeerDirectory(info, store, shardStore, blobStore);
@@ -184,8 +188,9 @@ public final class WorkerServer implements AutoCloseable {
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
-    shardReporter = new ShardReporter(dataDirectory.loadStoreId(), shardStore);
+    shardReporter = new ShardReporter(dataDirectory.loadStoreId(), shardStore, () -> buckets.reportBuckets(listMasters()));
     shardReporter.registerHandlers(context, peers);
+    transport.registerHandler(LiveParts.class, (parts, _) -> buckets.applyLiveParts(parts));
     new DeletionReceiver(context, shardStore, derivedData, streams).registerHandlers();
     HeapGuard.addPool(memoryPool);
   }

@@ -1,283 +1,217 @@
 package io.crossdock.connectors.bucket;
 
-import static java.util.Objects.requireNonNull;
-
-import io.crossdock.execution.expression.ExpressionCompiler;
-import io.crossdock.execution.expression.RowFilter;
-import io.crossdock.execution.operator.OperatorContext;
-import io.crossdock.execution.operator.SourceOperator;
-import io.crossdock.parquet.format.ColumnBounds;
-import io.crossdock.parquet.pruning.StatisticsFilter;
-import io.crossdock.parquet.pruning.StatisticsFilter.Match;
-import io.crossdock.plan.Column;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.Expressions;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.storage.Counter;
-import io.crossdock.storage.IoScheduler;
-import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.DictionaryVector;
-import io.crossdock.vector.IntVector;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowSelector;
-import io.crossdock.vector.ScalarValue;
-import java.lang.foreign.MemorySegment;
+import io.crossdock.connectors.bucket.BucketLoader.OpenBucket;
+import io.crossdock.connectors.bucket.BucketStore.BucketId;
+import io.crossdock.connectors.bucket.BucketPruner.PlannedBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
+import io.crossdock.storage.Counter;
+import io.crossdock.vector.FlatVector;
+import java.util.concurrent.Future;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
+import io.crossdock.vector.memory.MemoryReservation;
 import org.jspecify.annotations.Nullable;
-
-/**
- * Applies one table scan to partitions of bucket files, one partition at a time, with the same
- * buffers. Pages that are in memory are read on the calling thread. Not thread-safe.
- */
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.plan.PlanNode;
+import java.util.Queue;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.table.TableColumn;
+/** Applies one table scan to stored buckets. One of its sources runs at a time. Not thread-safe. */
 public final class BucketScanner {
   private static final Counter READ_BYTES = Counter.forName("bucketed_copy_read_bytes");
 
-  /** A block that may have matching rows, and the conjuncts that its bounds do not prove. */
-  private record PlannedBlock(BucketFile.Block block, BitSet conjuncts) {}
+  /** The groups of one load. The extents of a column are adjacent, so they become one read. */
+  private static final long LOAD_BYTES = 4 << 20;
 
-  /** A compiled predicate, and the scan columns of its input. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record BlockFilter(RowFilter filter, int[] columnIndexes) {}
+  /** One bucket, and the columns of its part. */
+  public record Bucket(BucketId id, List<TableColumn> columns, @Nullable TableColumn runColumn) {}
 
-  private final PlanNode.TableScan scan;
-  private final List<Column> columns;
-  private final List<Expression> conjuncts;
-  private final int[] outputIndexes;
-  private final IoScheduler ioScheduler;
+  private record PlannedGroup(BucketIndex.Group group, List<PlannedBlock> blocks, BitSet columns) {}
+
+  /** Some groups of one bucket, and their extents, column by column. */
+  private record Load(OpenBucket bucket, BlockReader.Layout layout, List<PlannedGroup> groups, long sizeBytes) {}
+
+  private record StartedLoad(Load load, CompletableFuture<List<byte[]>> extents) {}
+
+  private record LoadedBlock(BlockReader.Layout layout, BucketIndex.Group group, byte[][] extents, PlannedBlock block) {}
+
+  private final List<TableColumn> sourceColumns;
+  private final BucketLoader loader;
+  private final BlockReader reader;
+  private final long readAheadBytes;
   private final OperatorContext context;
-  private final List<ChunkDecoder> decoders;
-  private final ChunkDecoder runDecoder = new ChunkDecoder(DataType.INTEGER);
-  private final List<DictionaryVector> runVectors;
-  private final Map<BitSet, BlockFilter> filtersByConjuncts = new HashMap<>();
-  private final RowSelector selector;
-  private final int[] selection = new int[RowBatch.MAX_ROW_COUNT];
 
-  public BucketScanner(PlanNode.TableScan scan, IoScheduler ioScheduler, OperatorContext context) {
-    this.scan = scan;
-    this.ioScheduler = ioScheduler;
+  public BucketScanner(PlanNode.TableScan scan, BucketLoader loader, long readAheadBytes, OperatorContext context) {
+    this.loader = loader;
+    this.readAheadBytes = readAheadBytes;
     this.context = context;
-    columns = scan.columns().stream().map(PlanNode.ScanColumn::column).toList();
-    conjuncts = Expressions.splitConjuncts(scan.filter());
-    outputIndexes = scan.outputs().stream().mapToInt(columns::indexOf).toArray();
-    decoders = columns.stream().map(column -> new ChunkDecoder(column.type())).toList();
-    runVectors = columns.stream().map(column -> new DictionaryVector(column.type())).toList();
-    selector = new RowSelector(scan.getOutputTypes());
+    sourceColumns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
+    reader = new BlockReader(scan, context.getEvaluationContext());
   }
 
   /**
-   * Returns the matching rows of the stored partitions from {@code firstPartition} to before {@code
-   * endPartition}, and starts to load their pages. The source releases {@code file}.
+   * Returns the matching rows of {@code buckets}, and starts to read them.
    *
-   * @param damageHandler returns the exception for a wrong checksum
+   * @param missHandler returns the exception for a bucket that cannot be read
    */
-  public SourceOperator openPartitions(
-      BucketFile file,
-      int firstPartition,
-      int endPartition,
-      Supplier<RuntimeException> damageHandler) {
-    return new FileSource(
-        file,
-        file.getIndex().blocksByPartition().subList(firstPartition, endPartition),
-        damageHandler);
+  public SourceOperator openBuckets(List<Bucket> buckets, BiFunction<BucketId, Throwable, RuntimeException> missHandler) {
+    return new BucketSource(buckets, missHandler);
   }
 
-  private BlockFilter getFilter(BitSet conjunctIndexes) {
-    return filtersByConjuncts.computeIfAbsent(
-        conjunctIndexes,
-        _ -> {
-          Expression predicate =
-              requireNonNull(
-                  Expressions.combineConjuncts(
-                      conjunctIndexes.stream().mapToObj(conjuncts::get).toList()));
-          List<Column> inputs = List.copyOf(Expressions.findColumns(predicate));
-          return new BlockFilter(
-              new ExpressionCompiler(inputs, context.getEvaluationContext())
-                  .compileFilter(predicate),
-              inputs.stream().mapToInt(columns::indexOf).toArray());
-        });
+  private BlockReader.Layout createLayout(Bucket bucket, BucketIndex index) {
+    TableColumn runColumn = bucket.runColumn();
+    int runColumnIndex = runColumn == null ? -1 : sourceColumns.indexOf(runColumn);
+    FlatVector runValues = null;
+    if (runColumn != null && runColumnIndex >= 0) {
+      runValues = FlatVector.create(runColumn.type());
+      for (ScalarValue value : index.runValues()) {
+        value.appendTo(runValues);
+      }
+    }
+    return new BlockReader.Layout(sourceColumns.stream().mapToInt(bucket.columns()::indexOf).toArray(), runColumnIndex, runValues);
   }
 
-  private final class FileSource implements SourceOperator {
-    private final BucketFile file;
-    private final Supplier<RuntimeException> damageHandler;
+  private List<Load> planLoads(Bucket bucket, OpenBucket open) {
+    BlockReader.Layout layout = createLayout(bucket, open.index());
+    BucketPruner pruner =
+        new BucketPruner(reader.columns, reader.conjuncts, layout.storedIndexes(), layout.runColumnIndex(), open.index().runValues());
+    List<Load> loads = new ArrayList<>();
+    List<PlannedGroup> groups = new ArrayList<>();
+    long sizeBytes = 0;
+    for (BucketIndex.Group group : open.index().groups()) {
+      List<PlannedBlock> blocks = pruner.planBlocks(group);
+      if (!blocks.isEmpty()) {
+        BitSet columns = reader.findReadColumns(blocks);
+        groups.add(new PlannedGroup(group, blocks, columns));
+        sizeBytes += columns.stream().mapToLong(i -> group.extents().get(layout.storedIndexes()[i]).getLength()).sum();
+      }
+      if (!groups.isEmpty()
+          && (sizeBytes >= Math.min(LOAD_BYTES, readAheadBytes / 2) || group == open.index().groups().getLast())) {
+        loads.add(new Load(open, layout, groups, sizeBytes));
+        groups = new ArrayList<>();
+        sizeBytes = 0;
+      }
+    }
+    return loads;
+  }
 
-    /** For each scan column, the index of its chunks. */
-    private final int[] chunkIndexes = new int[columns.size()];
+  /** Visits the extents of {@code load} by scan column, and then by the index of their group. */
+  private void visitExtents(Load load, BiConsumer<Integer, Integer> visitor) {
+    for (int column = 0; column < sourceColumns.size(); column++) {
+      for (int group = 0; group < load.groups().size(); group++) {
+        if (load.groups().get(group).columns().get(column)) {
+          visitor.accept(column, group);
+        }
+      }
+    }
+  }
 
-    private final Queue<PlannedBlock> blocks = new ArrayDeque<>();
-    private final @Nullable ColumnVector[] vectors = new ColumnVector[columns.size()];
-    private final @Nullable CompletableFuture<?> load;
-    private int runColumnIndex = -1;
+  private final class BucketSource implements SourceOperator {
+    private final BiFunction<BucketId, Throwable, RuntimeException> missHandler;
+    private final MemoryReservation reservation = context.createReservation();
+    private final Queue<Map.Entry<Bucket, CompletableFuture<OpenBucket>>> unplanned = new ArrayDeque<>();
+    private final Queue<Load> plannedLoads = new ArrayDeque<>();
+    private final Queue<StartedLoad> startedLoads = new ArrayDeque<>();
+    private final Queue<LoadedBlock> blocks = new ArrayDeque<>();
+
+    /** The size of the started loads, and of the one that {@link #blocks} are from. */
+    private long bufferedBytes;
+
+    private long currentLoadBytes;
     private long readBytes;
 
-    FileSource(
-        BucketFile file,
-        List<List<BucketFile.Block>> partitions,
-        Supplier<RuntimeException> damageHandler) {
-      this.file = file;
-      this.damageHandler = damageHandler;
-      for (int i = 0; i < chunkIndexes.length; i++) {
-        TableColumn source = scan.columns().get(i).source();
-        chunkIndexes[i] = file.getPart().columns().indexOf(source);
-        runColumnIndex = source.equals(file.getPart().runColumn()) ? i : runColumnIndex;
-      }
-      List<MemorySegment> missingRanges = new ArrayList<>();
-      partitions.forEach(partition -> planPartition(partition, missingRanges));
-      // A page that cannot be loaded fails again when it is read, which discards the file.
-      load = missingRanges.isEmpty() ? null : loadRanges(missingRanges).exceptionally(_ -> null);
+    BucketSource(List<Bucket> buckets, BiFunction<BucketId, Throwable, RuntimeException> missHandler) {
+      this.missHandler = missHandler;
+      buckets.forEach(bucket -> unplanned.add(Map.entry(bucket, loader.openBucket(bucket.id()))));
+      startLoads();
     }
 
-    private CompletableFuture<?> loadRanges(List<MemorySegment> ranges) {
-      return ioScheduler.run(
-          context.getIoClass(),
-          () -> {
-            if (file.tryRetain()) {
-              try {
-                ranges.forEach(MemorySegment::load);
-              } finally {
-                file.release();
-              }
-            }
-          });
-    }
-
-    /** Adds the blocks to scan, and the byte ranges of theirs that are not in memory. */
-    private void planPartition(
-        List<BucketFile.Block> partition, List<MemorySegment> missingRanges) {
-      long[] starts = new long[columns.size()];
-      long[] ends = new long[columns.size()];
-      for (BucketFile.Block block : partition) {
-        BitSet unproven = findUnprovenConjuncts(block);
-        if (unproven != null) {
-          blocks.add(new PlannedBlock(block, unproven));
-          extendRanges(block, outputIndexes, starts, ends);
-          if (!unproven.isEmpty()) {
-            extendRanges(block, getFilter(unproven).columnIndexes(), starts, ends);
-          }
+    private void startLoads() {
+      while (bufferedBytes < readAheadBytes) {
+        Load load = plannedLoads.poll();
+        if (load != null) {
+          List<BucketIndex.Extent> extents = new ArrayList<>();
+          visitExtents(load, (column, group) ->
+              extents.add(load.groups().get(group).group().extents().get(load.layout().storedIndexes()[column])));
+          startedLoads.add(new StartedLoad(load, loader.loadExtents(load.bucket(), extents)));
+          bufferedBytes += load.sizeBytes();
+        } else if (!unplanned.isEmpty() && unplanned.element().getValue().state() == Future.State.SUCCESS) {
+          Map.Entry<Bucket, CompletableFuture<OpenBucket>> next = unplanned.remove();
+          plannedLoads.addAll(planLoads(next.getKey(), next.getValue().resultNow()));
+        } else {
+          break;
         }
       }
-      for (int i = 0; i < starts.length; i++) {
-        MemorySegment range = file.bytes.asSlice(starts[i], ends[i] - starts[i]);
-        if (ends[i] > 0 && !range.isLoaded()) {
-          missingRanges.add(range);
-        }
-      }
-    }
-
-    private void extendRanges(
-        BucketFile.Block block, int[] columnIndexes, long[] starts, long[] ends) {
-      for (int index : columnIndexes) {
-        BucketFile.Chunk chunk = block.chunks().get(chunkIndexes[index]);
-        starts[index] = ends[index] == 0 ? chunk.offset() : starts[index];
-        ends[index] = chunk.offset() + chunk.length();
-      }
-    }
-
-    /** Returns null if no row can match. */
-    private @Nullable BitSet findUnprovenConjuncts(BucketFile.Block block) {
-      BitSet unproven = new BitSet();
-      for (int i = 0; i < conjuncts.size(); i++) {
-        Match match =
-            StatisticsFilter.evaluatePredicate(
-                conjuncts.get(i), column -> getBounds(block, columns.indexOf(column)));
-        if (match == Match.NONE) {
-          return null;
-        }
-        unproven.set(i, match == Match.SOME);
-      }
-      return unproven;
-    }
-
-    private ColumnBounds getBounds(BucketFile.Block block, int columnIndex) {
-      BucketFile.Chunk chunk = block.chunks().get(chunkIndexes[columnIndex]);
-      if (columnIndex == runColumnIndex) {
-        return chunk.min() == chunk.max()
-            ? ColumnBounds.ofConstant(
-                ScalarValue.readRow(requireNonNull(file.runValues), (int) chunk.min()))
-            : ColumnBounds.UNKNOWN;
-      }
-      return chunk.min() > chunk.max()
-          ? ColumnBounds.UNKNOWN
-          : new ColumnBounds(
-              new ScalarValue.LongValue(chunk.min()),
-              new ScalarValue.LongValue(chunk.max()),
-              false,
-              true);
+      reservation.forceResize(bufferedBytes);
     }
 
     @Override
     public @Nullable RowBatch pollOutput() {
-      PlannedBlock planned = isReady() ? blocks.poll() : null;
-      if (planned == null) {
-        return null;
+      if (blocks.isEmpty()) {
+        takeLoad();
       }
-      Arrays.fill(vectors, null);
-      BucketFile.Block block = planned.block();
-      int rowCount = block.rowCount();
-      if (!planned.conjuncts().isEmpty()) {
-        BlockFilter filter = getFilter(planned.conjuncts());
-        rowCount =
-            filter.filter().selectRows(readColumns(block, filter.columnIndexes()), selection);
-      }
-      if (rowCount == 0) {
-        return null;
-      }
-      RowBatch batch = readColumns(block, outputIndexes);
-      return rowCount == block.rowCount() ? batch : selector.selectRows(batch, selection, rowCount);
+      LoadedBlock next = blocks.poll();
+      return next == null ? null : reader.readBlock(next.layout(), next.group(), next.extents(), next.block());
     }
 
-    private RowBatch readColumns(BucketFile.Block block, int[] columnIndexes) {
-      ColumnVector[] batchColumns = new ColumnVector[columnIndexes.length];
-      for (int i = 0; i < columnIndexes.length; i++) {
-        ColumnVector decoded = vectors[columnIndexes[i]];
-        batchColumns[i] = decoded == null ? readColumn(block, columnIndexes[i]) : decoded;
-        vectors[columnIndexes[i]] = batchColumns[i];
+    private void takeLoad() {
+      bufferedBytes -= currentLoadBytes;
+      currentLoadBytes = 0;
+      startLoads();
+      StartedLoad started = startedLoads.peek();
+      if (started == null && !unplanned.isEmpty()) {
+        checkRead(unplanned.element().getKey().id(), unplanned.element().getValue());
       }
-      return RowBatch.of(block.rowCount(), batchColumns);
+      if (started == null || !started.extents().isDone()) {
+        return;
+      }
+      Load load = startedLoads.remove().load();
+      checkRead(load.bucket().id(), started.extents());
+      currentLoadBytes = load.sizeBytes();
+      readBytes += load.sizeBytes();
+      byte[][][] extentsByGroup = new byte[load.groups().size()][sourceColumns.size()][];
+      Iterator<byte[]> arrays = started.extents().resultNow().iterator();
+      visitExtents(load, (column, group) -> extentsByGroup[group][column] = arrays.next());
+      for (int index = 0; index < extentsByGroup.length; index++) {
+        PlannedGroup group = load.groups().get(index);
+        for (PlannedBlock block : group.blocks()) {
+          blocks.add(new LoadedBlock(load.layout(), group.group(), extentsByGroup[index], block));
+        }
+      }
     }
 
-    private ColumnVector readColumn(BucketFile.Block block, int index) {
-      BucketFile.Chunk chunk = block.chunks().get(chunkIndexes[index]);
-      readBytes += chunk.length();
-      ColumnVector values =
-          (index == runColumnIndex ? runDecoder : decoders.get(index))
-              .decodeChunk(file, chunk, block.rowCount());
-      if (values == null) {
-        throw damageHandler.get();
+    private void checkRead(BucketId id, CompletableFuture<?> read) {
+      if (read.isCompletedExceptionally()) {
+        throw missHandler.apply(id, read.handle((_, failure) -> failure).join());
       }
-      if (index != runColumnIndex) {
-        return values;
-      }
-      int[] indexes = runVectors.get(index).reset(requireNonNull(file.runValues), block.rowCount());
-      System.arraycopy(((IntVector) values).getValues(), 0, indexes, 0, block.rowCount());
-      return runVectors.get(index);
     }
 
     @Override
     public @Nullable CompletableFuture<?> getBlockingFuture() {
-      return load == null || load.state() == Future.State.SUCCESS ? null : load;
+      if (!blocks.isEmpty() || (startedLoads.isEmpty() && (!plannedLoads.isEmpty() || unplanned.isEmpty()))) {
+        return null;
+      }
+      CompletableFuture<?> read = startedLoads.isEmpty() ? unplanned.element().getValue() : startedLoads.element().extents();
+      // The next poll reports a failure as a miss.
+      return read.isDone() ? null : read.exceptionally(_ -> null);
     }
 
     @Override
     public boolean isFinished() {
-      return blocks.isEmpty();
+      return blocks.isEmpty() && startedLoads.isEmpty() && plannedLoads.isEmpty() && unplanned.isEmpty();
     }
 
     @Override
     public void close() {
-      file.release();
+      reservation.close();
       READ_BYTES.add(readBytes);
       context.addMetric("scan_read_bytes", readBytes);
     }

@@ -1,20 +1,29 @@
 package io.crossdock.connectors.bucket;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-
-/** The buckets on one worker. Thread-safe. */
+import io.crossdock.connectors.cache.RangeRead;
+import io.crossdock.connectors.cache.Blob;
+import java.util.concurrent.CompletableFuture;
+import io.crossdock.storage.IoClass;
+import java.util.List;
+/** The buckets of projections in the cluster, as one worker reaches them. Thread-safe. No method blocks. */
 public interface BucketStore {
-  /** Returns the path for a new file. Blocks. */
-  Path createPath() throws IOException;
+  /** Names one bucket of a {@link CopyPart}. */
+  record BucketId(String partId, int bucket, int bucketCount) {
+    public static String formatPartLocation(String partId) {
+      return Blob.DERIVED_PREFIX + partId;
+    }
 
-  /** Takes ownership of {@code file}, also if it fails. Blocks. */
-  void addBucket(BucketFile file) throws IOException;
+    public String getLocation() {
+      return formatPartLocation(partId) + "/" + bucket;
+    }
+  }
 
-  /** Returns a file that the caller must release, or null if the worker lacks it. */
-  @Nullable BucketFile acquireBucket(String partId, int bucket);
+  /** Stores the bucket on a replica of its shard. */
+  CompletableFuture<?> storeBucket(BucketId id, byte[] bytes, IoClass ioClass);
 
-  /** Makes a damaged file unavailable. */
-  void discardBucket(BucketFile file);
+  /** Reads from this worker or a replica. The future fails if none has the ranges. */
+  CompletableFuture<?> readRanges(BucketId id, List<RangeRead> reads, IoClass ioClass, String jobId);
+
+  /** Deletes this worker's replica of a damaged bucket. */
+  void discardBucket(BucketId id);
 }

@@ -24,7 +24,6 @@ final class ChunkDecoder {
 
   private final ColumnDecoder exchangeDecoder;
   private final FlatVector output;
-  private final ByteSink encoded = new ByteSink();
   private final ByteSink strings = new ByteSink();
 
   private long[] words = new long[0];
@@ -34,27 +33,23 @@ final class ChunkDecoder {
     output = FlatVector.create(type);
   }
 
-  /** Returns a vector that is valid until the next call, or null if the chunk is damaged. */
-  @Nullable ColumnVector decodeChunk(BucketFile file, BucketFile.Chunk chunk, int count) {
-    byte[] bytes = encoded.reserve(chunk.length());
-    if (!file.readChunk(chunk, bytes)) {
-      return null;
-    }
+  /** Returns a vector that is valid until the next call. {@code min} is that of the chunk's bounds. */
+  ColumnVector decodeChunk(byte[] bytes, int offset, long min, int count) {
     output.reset(count);
-    switch (ENCODINGS[bytes[0]]) {
+    switch (ENCODINGS[bytes[offset]]) {
       case EXCHANGE -> {
-        return exchangeDecoder.decode(bytes, 1);
+        return exchangeDecoder.decode(bytes, offset + 1);
       }
-      case PACKED -> decodePacked(bytes, chunk.min(), count);
-      case ASCENDING -> decodeAscending(bytes, chunk.min(), count);
-      case FIXED_LENGTH -> decodeFixedLength(bytes, (BytesVector) output, count);
+      case PACKED -> decodePacked(bytes, offset + 1, min, count);
+      case ASCENDING -> decodeAscending(bytes, offset + 1, min, count);
+      case FIXED_LENGTH -> decodeFixedLength(bytes, offset + 1, (BytesVector) output, count);
     }
     return output;
   }
 
-  private void decodePacked(byte[] bytes, long min, int count) {
-    long divisor = LittleEndian.getLong(bytes, 1);
-    int start = 2 + Long.BYTES;
+  private void decodePacked(byte[] bytes, int body, long min, int count) {
+    long divisor = LittleEndian.getLong(bytes, body);
+    int start = body + 1 + Long.BYTES;
     long base = divisor == 1 ? min : 0;
     if (output instanceof IntVector ints) {
       int[] values = ints.getValues();
@@ -71,10 +66,10 @@ final class ChunkDecoder {
     }
   }
 
-  private void decodeAscending(byte[] bytes, long min, int count) {
+  private void decodeAscending(byte[] bytes, int body, long min, int count) {
     long[] values = output instanceof LongVector longs ? longs.getValues() : reserveWords();
-    int gapStart = 1 + Integer.BYTES;
-    int gapEnd = gapStart + LittleEndian.getInt(bytes, 1) * GAP_BYTES;
+    int gapStart = body + Integer.BYTES;
+    int gapEnd = gapStart + LittleEndian.getInt(bytes, body) * GAP_BYTES;
     BitUnpacker.unpackLongs(bytes, gapEnd + 1, bytes[gapEnd], 0, values, 0, count);
     for (int gap = gapStart; gap < gapEnd; gap += GAP_BYTES) {
       values[LittleEndian.getInt(bytes, gap)] = LittleEndian.getLong(bytes, gap + Integer.BYTES);
@@ -92,8 +87,8 @@ final class ChunkDecoder {
     }
   }
 
-  private void decodeFixedLength(byte[] bytes, BytesVector vector, int count) {
-    ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).position(1);
+  private void decodeFixedLength(byte[] bytes, int body, BytesVector vector, int count) {
+    ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).position(body);
     int length = input.getInt();
     strings.clear();
     FixedLengthStrings.decompressStrings(input, bytes, length, count, strings);

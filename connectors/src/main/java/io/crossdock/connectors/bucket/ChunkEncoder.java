@@ -37,6 +37,9 @@ final class ChunkEncoder {
     FIXED_LENGTH
   }
 
+  /** The bounds of integers without NULLs. For other values, {@code min} is above {@code max}. */
+  record Bounds(long min, long max) {}
+
   private static final int GAP_BITS = Integer.SIZE + Long.SIZE;
   private static final int MAX_DIFFERENCE_BIT_WIDTH = 16;
   private static final int DIVISOR_SAMPLE_COUNT = 24;
@@ -47,15 +50,13 @@ final class ChunkEncoder {
   private final long[] words = new long[RowBatch.MAX_ROW_COUNT];
   private final long[] differences = new long[RowBatch.MAX_ROW_COUNT];
   private final ByteSink strings = new ByteSink();
-  private final CRC32C checksum = new CRC32C();
 
   ChunkEncoder(DataType type) {
     exchangeEncoder = new ColumnEncoder(type);
   }
 
-  /** Appends all rows of {@code values} to {@code sink}, which starts at {@code fileOffset}. */
-  BucketFile.Chunk encodeChunk(FlatVector values, ByteSink sink, long fileOffset) {
-    int start = sink.getSize();
+  /** Appends all rows of {@code values} to {@code sink}. */
+  Bounds encodeChunk(FlatVector values, ByteSink sink) {
     int count = values.getSize();
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
@@ -80,10 +81,7 @@ final class ChunkEncoder {
       sink.write(Encoding.EXCHANGE.ordinal());
       exchangeEncoder.encodeRange(values, 0, count, sink);
     }
-    int length = sink.getSize() - start;
-    checksum.reset();
-    checksum.update(sink.getBytes(), start, length);
-    return new BucketFile.Chunk(fileOffset + start, length, (int) checksum.getValue(), min, max);
+    return new Bounds(min, max);
   }
 
   /** The divisor removes the unused precision of times and amounts. */

@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  * cache admits a column only if it is requested more often than the one that it would replace.
  * Aggregates and metadata save far more work per byte; the least recently used are evicted.
  */
-final class FileCache {
+public final class FileCache {
   /** The key of a value that is evicted when a file that it was computed from is deleted. */
-  interface FileKey {
+  public interface FileKey {
     boolean dependsOnFiles(DeletedFiles files);
   }
 
   /** The key of a part of one file. */
-  interface BlobKey extends FileKey {
+  public interface BlobKey extends FileKey {
     Blob file();
 
     @Override
@@ -39,6 +39,9 @@ final class FileCache {
       return files.coversPath(file().location());
     }
   }
+
+  /** Values that a reader decodes itself. They are admitted and evicted like a {@link CachedColumn}. */
+  public record EncodedColumn(byte[] bytes) {}
 
   /** The rest stays available to the in-memory copies of shuffle segments. */
   private static final double MAX_POOL_SHARE = 0.6;
@@ -155,8 +158,8 @@ final class FileCache {
   }
 
   /** Counts a request for {@code key} and returns its value. */
-  synchronized <T> @Nullable T findValue(Object key, Class<T> type) {
-    int requestCount = type == CachedColumn.class ? countRequest(key) : 0;
+  public synchronized <T> @Nullable T findValue(Object key, Class<T> type) {
+    int requestCount = type == CachedColumn.class || type == EncodedColumn.class ? countRequest(key) : 0;
     Entry entry = entries.get(key);
     if (entry == null) {
       return null;
@@ -195,7 +198,7 @@ final class FileCache {
   }
 
   /** Returns true if a missing column is worth building, given its count of recent requests. */
-  synchronized boolean shouldAdmit(Object key, long estimatedBytes, int minRequestCount) {
+  public synchronized boolean shouldAdmit(Object key, long estimatedBytes, int minRequestCount) {
     int requestCount = requestCounts[getCounterIndex(key)];
     if (requestCount < minRequestCount || estimatedBytes > capacityBytes / 16) {
       return false;
@@ -207,10 +210,10 @@ final class FileCache {
   }
 
   /** Stores a value if other entries can make room for it. */
-  synchronized void putValue(Object key, Object value, long valueBytes) {
+  public synchronized void putValue(Object key, Object value, long valueBytes) {
     Tier tier =
         switch (value) {
-          case CachedColumn _ -> columns;
+          case CachedColumn _, EncodedColumn _ -> columns;
           case AggregateCache.States _ -> aggregates;
           default -> metadata;
         };
@@ -224,6 +227,14 @@ final class FileCache {
       entries.put(key, entry);
       tier.addEntry(entry, tier == columns ? requestCounts[getCounterIndex(key)] : 0);
       sizeBytes += entry.sizeBytes;
+    }
+  }
+
+  public synchronized void removeValue(Object key) {
+    Entry entry = entries.get(key);
+    if (entry != null) {
+      removeEntry(entry);
+      reservation.forceResize(sizeBytes);
     }
   }
 

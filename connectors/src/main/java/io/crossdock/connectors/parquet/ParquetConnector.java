@@ -95,12 +95,7 @@ public final class ParquetConnector implements Connector {
       MorselSource morsels,
       List<RuntimeFilter> runtimeFilters,
       OperatorContext context) {
-    // Most batch input is read once, so a batch job caches only what was requested before.
-    int minRequestCount = context.getWorkloadClass() == WorkloadClass.BATCH ? 2 : 1;
-    ScanOperator.Settings settings =
-        new ScanOperator.Settings(
-            isColumnCacheEnabled ? minRequestCount : RowGroupPlanner.NEVER_ADMIT,
-            maxReadAheadBytes);
+    ScanOperator.Settings settings = new ScanOperator.Settings(getMinRequestCount(context), maxReadAheadBytes);
     return new ScanOperator(
         scan,
         morsels,
@@ -117,6 +112,18 @@ public final class ParquetConnector implements Connector {
             readBuffers),
         cache,
         settings);
+  }
+
+  public FileCache getFileCache() {
+    return cache;
+  }
+
+  /** Returns the requests after which a column enters the cache. Most batch input is read once. */
+  public int getMinRequestCount(OperatorContext context) {
+    if (!isColumnCacheEnabled) {
+      return RowGroupPlanner.NEVER_ADMIT;
+    }
+    return context.getWorkloadClass() == WorkloadClass.BATCH ? 2 : 1;
   }
 
   /** Removes {@code files} from the memory cache. */

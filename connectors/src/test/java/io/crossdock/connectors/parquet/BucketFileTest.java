@@ -1,12 +1,20 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.bucket.BucketStore.BucketId;
+import io.crossdock.connectors.cache.RangeRead;
+import io.crossdock.connectors.bucket.BucketLoader;
+import io.crossdock.plan.BucketedCopy;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import io.crossdock.storage.IoClass;
+import java.util.Map;
+import io.crossdock.plan.scan.ShardSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import io.crossdock.connectors.bucket.BucketFile;
 import io.crossdock.connectors.bucket.BucketScanner;
 import io.crossdock.connectors.bucket.BucketStore;
 import io.crossdock.connectors.bucket.BucketWriter;
@@ -43,15 +51,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes buckets of a copy, and scans them. */
 final class BucketFileTest implements BucketStore {
-  @TempDir Path directory;
   private final ParquetFixture fixture = new ParquetFixture(false);
-  private final List<BucketFile> files = new ArrayList<>();
+  private final Map<BucketId, byte[]> bytesById = new HashMap<>();
+  private final List<BucketId> discardedIds = new ArrayList<>();
 
   @AfterEach
-  void closeFiles() throws IOException {
-    for (BucketFile file : files) {
-      file.deleteFile();
-    }
+  void closeFixture() {
     fixture.close();
   }
 
@@ -66,7 +71,7 @@ final class BucketFileTest implements BucketStore {
       RandomTable table = RandomTable.create(random, types, rowCount);
       TableColumn runColumn =
           round == 0 ? null : table.columns().get(types.indexOf(DataType.BOOLEAN));
-      BucketFile file = writeBucket(table.columns(), runColumn, table.batches(), Long.MAX_VALUE);
+      BucketScanner.Bucket file = writeBucket(table.columns(), runColumn, table.batches(), Long.MAX_VALUE);
       assertThat(scanBucket(file, createScan(table.columns())))
           .isEqualTo(HashMultiset.create(table.getRows()));
     }
@@ -99,7 +104,7 @@ final class BucketFileTest implements BucketStore {
                               type.equals(DataType.INTEGER) ? (int) value : value))
                       .toList())
               .toList();
-      BucketFile file = writeBucket(columns, null, createBatches(columns, rows), Long.MAX_VALUE);
+      BucketScanner.Bucket file = writeBucket(columns, null, createBatches(columns, rows), Long.MAX_VALUE);
       assertThat(scanBucket(file, createScan(columns)).equals(HashMultiset.create(rows))).isTrue();
     }
   }
@@ -118,7 +123,7 @@ final class BucketFileTest implements BucketStore {
                         ? ScalarValue.ofNull()
                         : ScalarValue.ofText("s" + row % valueCount)))
             .toList();
-    BucketFile file =
+    BucketScanner.Bucket file =
         writeBucket(columns, columns.getLast(), createBatches(columns, rows), Long.MAX_VALUE);
     PlanNode.TableScan scan = createScan(columns);
     for (int status : List.of(3, valueCount - 1)) {
@@ -133,22 +138,37 @@ final class BucketFileTest implements BucketStore {
               HashMultiset.create(
                   rows.stream().filter(row -> row.getLast().equals(value)).toList()));
       if (status == 3) {
-        assertThat(fixture.getMetric("scan_read_bytes")).isLessThan(file.getSizeBytes() / 4);
+        assertThat(fixture.getMetric("scan_read_bytes")).isLessThan(bytesById.get(file.id()).length / 4);
       }
     }
     assertThatThrownBy(() -> writeBucket(columns, null, createBatches(columns, rows), 1 << 20))
-        .hasMessageContaining("exceed 1048576 bytes");
+        .hasMessageContaining("1048576 bytes of memory");
   }
 
   @Test
-  void aTruncatedFileIsDamaged() throws IOException {
+  void damagedByteFailsTheScanAndDiscardsTheBucket() {
     RandomTable table = RandomTable.create(new Random(1), List.of(DataType.BIGINT), 1000);
-    BucketFile file = writeBucket(table.columns(), null, table.batches(), Long.MAX_VALUE);
-    assertThat(file.hasValidChecksums()).isTrue();
-    Files.write(directory.resolve("bucket-0"), new byte[0]);
-    assertThat(file.hasValidChecksums()).isFalse();
-    assertThatThrownBy(() -> scanBucket(file, createScan(table.columns())))
-        .isInstanceOf(IllegalStateException.class);
+    int sizeBytes = bytesById.get(writeBucket(table.columns(), null, table.batches(), Long.MAX_VALUE).id()).length;
+    for (int offset : List.of(0, 3, 5, 20, sizeBytes / 2, sizeBytes - 1)) {
+      BucketScanner.Bucket bucket = writeBucket(table.columns(), null, table.batches(), Long.MAX_VALUE);
+      bytesById.get(bucket.id())[offset] ^= 0x10;
+      assertThatThrownBy(() -> scanBucket(bucket, createScan(table.columns()))).isInstanceOf(IllegalStateException.class);
+      assertThat(discardedIds).contains(bucket.id());
+    }
+  }
+
+  @Test
+  void cachedIndexIsNotAppliedToAnotherBuildOfItsBucket() {
+    List<TableColumn> columns = List.of(TableColumn.of("code", DataType.TEXT));
+    List<RowBatch> batches =
+        createBatches(columns, IntStream.range(0, 20_000).mapToObj(row -> List.of(ScalarValue.ofText("P" + row))).toList());
+    PlanNode.TableScan scan = createScan(columns);
+    BucketScanner.Bucket bucket = writeBucket(columns, null, batches, Long.MAX_VALUE);
+    Multiset<List<ScalarValue>> rows = scanBucket(bucket, scan);
+    BucketId rebuiltId = writeBucket(columns, null, batches.reversed(), Long.MAX_VALUE).id();
+    bytesById.put(bucket.id(), bytesById.get(rebuiltId));
+    assertThatThrownBy(() -> scanBucket(bucket, scan)).isInstanceOf(IllegalStateException.class);
+    assertThat(scanBucket(bucket, scan)).isEqualTo(rows);
   }
 
   private static PlanNode.TableScan createScan(List<TableColumn> columns) {
@@ -167,28 +187,24 @@ final class BucketFileTest implements BucketStore {
   }
 
   /** The first column is the key. */
-  private BucketFile writeBucket(
+  private BucketScanner.Bucket writeBucket(
       List<TableColumn> columns,
       @Nullable TableColumn runColumn,
       List<RowBatch> batches,
       long maxMemoryBytes) {
     CopyPart part =
-        new CopyPart(
-            "part", 0, columns.subList(0, 1), columns, runColumn, 1, List.of(), Set.of(), 0);
-    assertThat(
-            readRows(
-                new Pipeline(
-                    new BatchSource(batches.iterator()),
-                    new BucketWriter(part, 0, maxMemoryBytes, this, fixture.ioScheduler, fixture))))
+        new CopyPart("part-" + bytesById.size(), 0, "table", columns.subList(0, 1), columns, runColumn, 1, List.of(), 0);
+    BucketedCopy.Build build = new BucketedCopy.Build(part, ShardSet.ALL, Long.MAX_VALUE);
+    assertThat(readRows(new Pipeline(new BatchSource(batches.iterator()), new BucketWriter(build, 0, maxMemoryBytes, this, fixture))))
         .isEmpty();
-    return files.getLast();
+    return new BucketScanner.Bucket(new BucketId(part.id(), 0, 1), columns, runColumn);
   }
 
-  private Multiset<List<ScalarValue>> scanBucket(BucketFile file, PlanNode.TableScan scan) {
-    assertThat(file.tryRetain()).isTrue();
+  /** The small read-ahead gives a large bucket several loads. */
+  private Multiset<List<ScalarValue>> scanBucket(BucketScanner.Bucket bucket, PlanNode.TableScan scan) {
     return readRows(
-        new BucketScanner(scan, fixture.ioScheduler, fixture)
-            .openPartitions(file, 0, CopyPart.PARTITIONS_PER_BUCKET, IllegalStateException::new));
+        new BucketScanner(scan, new BucketLoader(this, fixture.connector, fixture), 1 << 20, fixture)
+            .openBuckets(List.of(bucket), (_, cause) -> new IllegalStateException(cause)));
   }
 
   private static Multiset<List<ScalarValue>> readRows(SourceOperator source) {
@@ -198,22 +214,22 @@ final class BucketFileTest implements BucketStore {
   }
 
   @Override
-  public Path createPath() {
-    return directory.resolve("bucket-" + files.size());
+  public CompletableFuture<?> storeBucket(BucketId id, byte[] bytes, IoClass ioClass) {
+    return CompletableFuture.completedFuture(bytesById.put(id, bytes));
   }
 
   @Override
-  public void addBucket(BucketFile file) {
-    files.add(file);
+  public CompletableFuture<?> readRanges(BucketId id, List<RangeRead> reads, IoClass ioClass, String jobId) {
+    byte[] bytes = bytesById.get(id);
+    return CompletableFuture.runAsync(() ->
+        reads.forEach(read -> {
+          int start = (int) Math.min(read.offset(), bytes.length);
+          System.arraycopy(bytes, start, read.destination(), 0, Math.min(read.length(), bytes.length - start));
+        }));
   }
 
   @Override
-  public BucketFile acquireBucket(String partId, int bucket) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void discardBucket(BucketFile file) {
-    throw new UnsupportedOperationException();
+  public void discardBucket(BucketId id) {
+    discardedIds.add(id);
   }
 }

@@ -49,7 +49,7 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
   final TableStore tableStore = new TableStore(blobStore);
   final MemoryPool pool;
 
-  private final ParquetConnector connector;
+  final ParquetConnector connector;
   private final Map<String, Long> metrics = new HashMap<>();
 
   ParquetFixture(boolean isColumnCacheEnabled) {

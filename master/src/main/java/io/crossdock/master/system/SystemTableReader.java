@@ -146,8 +146,8 @@ public final class SystemTableReader {
 
   /** Returns the rows of an existing table. Blocks. */
   public Rows readTable(String tableName) {
-    if (tableName.equals("audit_log")) {
-      access.checkSuperuser("read system.audit_log");
+    if (tableName.equals("audit_log") || tableName.equals("projections")) {
+      access.checkSuperuser("read system." + tableName);
     }
     String policyName = tableName.equals("query_history") ? "jobs" : tableName;
     List<DataType.Field> columns = catalog.findColumns(tableName).orElseThrow();

@@ -72,6 +72,7 @@ public final class BackupWriter {
           "master_set",
           "pack_groups",
           "placement",
+          "projection_parts",
           "reader_leases",
           "restore",
           "retained_versions",

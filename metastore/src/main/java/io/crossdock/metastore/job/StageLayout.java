@@ -60,6 +60,7 @@ public record StageLayout(List<TaskInput> tasks, byte @Nullable [] compressedTas
    * @param driverCount the most threads that run the task; absent from the layouts of earlier
    *     releases
    * @param inputBytes an estimate of the size of the partitions
+   * @param partitions if not null, the task reads only these of its partitions, which start at 0
    */
   public record TaskInput(
       List<SplitReference> splits,
@@ -68,9 +69,16 @@ public record StageLayout(List<TaskInput> tasks, byte @Nullable [] compressedTas
       @Nullable String preferredWorker,
       @Nullable ProducerSlice producerSlice,
       int driverCount,
-      long inputBytes) {
+      long inputBytes,
+ int @Nullable [] partitions) {
     public TaskInput {
       driverCount = Math.max(1, driverCount);
+    }
+
+    /** Creates the input of a task that reads all of its partitions. */
+    public TaskInput(List<SplitReference> splits, int startPartition, int endPartition, @Nullable String preferredWorker,
+        @Nullable ProducerSlice producerSlice, int driverCount, long inputBytes) {
+      this(splits, startPartition, endPartition, preferredWorker, producerSlice, driverCount, inputBytes, null);
     }
 
     /** Creates the input of a task with one driver. */

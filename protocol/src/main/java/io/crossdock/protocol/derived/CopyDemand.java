@@ -1,18 +1,25 @@
 package io.crossdock.protocol.derived;
 
 import io.crossdock.plan.EvaluationContext;
+import java.util.List;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.TableColumn;
-import java.util.List;
-
 /**
- * Tells the masters that a statement gains from a bucketed copy of {@code scan}. One-way.
+ * Tells the leader that a statement gains from a projection of {@code scan}. A request, answered by
+ * a {@link Reply}: at once, or when the parts that are worth waiting for have been built.
  *
+ * @param usedPartIds the parts that the statement can read
+ * @param shuffledBytes an estimate of what it must shuffle besides those parts
  * @param sizeFactor divides the size of a part; above 1 only in tests
  */
 public record CopyDemand(
     long statementId,
     PlanNode.TableScan scan,
     List<TableColumn> keys,
+    List<String> usedPartIds,
+    double shuffledBytes,
     EvaluationContext context,
-    int sizeFactor) {}
+    int sizeFactor) {
+  /** {@code builtPartIds} are the parts for which the reply has waited. */
+  public record Reply(boolean isFromLeader, List<String> builtPartIds) {}
+}

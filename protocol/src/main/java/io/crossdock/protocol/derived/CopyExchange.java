@@ -1,5 +1,8 @@
 package io.crossdock.protocol.derived;
 
+import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.scan.ShardSet;
+import io.crossdock.plan.table.TableColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.BucketedCopy;
@@ -16,15 +19,30 @@ import java.util.Set;
  * @param hasShuffledRows false if no committed task has rows
  */
 public record CopyExchange(Stage stage, List<PartTasks> parts, boolean hasShuffledRows) {
-  /** With a part id, the segment name in the report of an attempt that cannot read its bucket. */
-  public static final String MISSING_SEGMENT_PREFIX = "copy-part-";
+  /** Starts the segment name in the report of an attempt that cannot read a bucket. */
+  private static final String MISSING_SEGMENT_PREFIX = "projection-bucket:";
+
+  /** A bucket that an attempt could read from no replica. */
+  public record MissingBucket(String partId, int bucket) {
+    public String formatSegmentName() {
+      return MISSING_SEGMENT_PREFIX + partId + ":" + bucket;
+    }
+
+    /** Returns null for the name of another segment. */
+    public static @Nullable MissingBucket parseSegmentName(String name) {
+      int separator = name.lastIndexOf(':');
+      return name.startsWith(MISSING_SEGMENT_PREFIX)
+          ? new MissingBucket(name.substring(MISSING_SEGMENT_PREFIX.length(), separator), Integer.parseInt(name.substring(separator + 1)))
+          : null;
+    }
+  }
 
   /**
    * The tasks that scan the files of a part. They output only {@code shuffledBuckets}, and the
-   * consumer of any other bucket reads it from its worker's disk.
+   * consumer of any other bucket reads it from a replica of its shard.
    */
   public record PartTasks(
-      String partId, int firstTask, int endTask, Set<Integer> shuffledBuckets) {}
+      String partId, List<TableColumn> columns, @Nullable TableColumn runColumn, int firstTask, int endTask, ShardSet shuffledBuckets) {}
 
   public PlanNode.TableScan getScan() {
     return (PlanNode.TableScan) stage.root();

@@ -1,68 +1,71 @@
 package io.crossdock.scheduler.derived;
 
-import com.google.common.base.Suppliers;
+import java.util.ArrayList;
 import io.crossdock.plan.BucketedCopy;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.plan.Column;
-import io.crossdock.plan.EvaluationContext;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.Split;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.plan.table.FileId;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.protocol.derived.CopyDemand;
-import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import java.util.concurrent.CompletableFuture;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
-import java.util.Collections;
+import io.crossdock.protocol.derived.CopyDemand;
+import java.time.Duration;
+import io.crossdock.plan.EvaluationContext;
+import java.util.concurrent.ExecutionException;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-/** Finds and requests the bucketed copies of one statement. Not thread-safe. */
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.QueryException;
+import io.crossdock.plan.scan.ScanInput;
+import java.util.Set;
+import io.crossdock.plan.Split;
+import io.crossdock.vector.SqlState;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import io.crossdock.plan.table.TableColumn;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import com.google.common.util.concurrent.Uninterruptibles;
+/** Finds and requests the projections of one statement. Not thread-safe. */
 public final class CopyRequests implements CopyAdvisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyRequests.class);
+  private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(20);
 
   private final DerivedCatalog catalog;
   private final EvaluationContext context;
   private final int sizeFactor;
   private final long statementId = ThreadLocalRandom.current().nextLong();
-  private final Supplier<List<LiveWorker>> workers;
   private final Supplier<List<HeldPart>> parts;
+  private final Supplier<Integer> bucketCount;
   private final Map<List<?>, CopyDemand> demands = new LinkedHashMap<>();
 
   public CopyRequests(DerivedCatalog catalog, EvaluationContext context, int sizeFactor) {
     this.catalog = catalog;
     this.context = context;
     this.sizeFactor = sizeFactor;
-    workers = Suppliers.memoize(catalog.scheduler::listActiveBucketHolders);
     parts = Suppliers.memoize(catalog.scheduler.getCopyInventory()::listParts);
+    bucketCount =
+        Suppliers.memoize(() ->
+            ProjectionPolicy.chooseBucketCount(parts.get(), catalog.scheduler.getPlacementMap().getShardCount()));
   }
 
   @Override
   public @Nullable Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys) {
-    int bucketCount = BucketPlacement.chooseBucketCount(parts.get(), workers.get());
     List<TableColumn> sourceKeys = getSourceColumns(scan, keys);
     List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
     List<HeldPart> candidates =
         parts.get().stream()
-            .filter(held ->
-                held.part().bucketCount() == bucketCount
-                    && held.part().keys().equals(sourceKeys)
-                    && held.part().columns().containsAll(columns))
+            .filter(held -> held.part().keys().equals(sourceKeys) && held.part().columns().containsAll(columns))
             .toList();
     ScanInput input = catalog.tables.planInput(scan);
     if (candidates.isEmpty()) {
       long tableRowCount = Math.max(1, catalog.tables.getStatistics(scan.source()).rowCount());
       return new Coverage(
-          new BucketedCopy(bucketCount, List.of(), null),
+          new BucketedCopy(bucketCount.get(), List.of(), null),
           Math.min(1, (double) input.estimateRowCount() / tableRowCount),
           0,
           0);
@@ -72,49 +75,71 @@ public final class CopyRequests implements CopyAdvisor {
     try {
       snapshot = catalog.getSnapshotFiles(scan.source(), splits);
     } catch (RuntimeException failure) {
-      if (failure instanceof QueryException error
-          && error.getSqlState() == SqlState.QUERY_CANCELED) {
+      if (failure instanceof QueryException error && error.getSqlState() == SqlState.QUERY_CANCELED) {
         throw failure;
       }
       // The failure concerns a file or manifest that the scan does not read.
-      LOGGER.info("Cannot list the files for a bucketed copy: {}", failure.toString());
+      LOGGER.info("Cannot list the files for a projection: {}", failure.toString());
       return null;
     }
     Set<FileId> scannedFiles = snapshot.listFiles(splits);
-    List<HeldPart> selected =
-        snapshot.selectParts(
-            candidates.stream()
-                .filter(held -> !Collections.disjoint(scannedFiles, held.part().files())),
-            workers.get());
-    List<HeldPart> usable = SnapshotFiles.isSkewed(selected, workers.get()) ? List.of() : selected;
+    List<HeldPart> selected = snapshot.selectParts(candidates, bucketCount.get(), columns, scannedFiles);
     double coveredRowCount = 0;
     double extraRowCount = 0;
-    for (HeldPart held : usable) {
-      double rowCount =
-          (double)
-              snapshot.countRows(
-                  held.part().files().stream().filter(scannedFiles::contains).toList());
-      coveredRowCount += rowCount * held.listBuckets(workers.get()).size() / bucketCount;
+    for (HeldPart held : selected) {
+      double rowCount = (double) snapshot.countRows(held.part(), scannedFiles);
+      coveredRowCount += rowCount * held.getHeldFraction();
       extraRowCount += held.part().rowCount() - rowCount;
     }
     double tableRowCount = (double) Math.max(1, snapshot.rowCount);
     return new Coverage(
-        new BucketedCopy(bucketCount, usable.stream().map(held -> held.part().id()).toList(), null),
+        new BucketedCopy(bucketCount.get(), selected.stream().map(held -> held.part().id()).toList(), null),
         snapshot.countRows(scannedFiles) / tableRowCount,
         coveredRowCount / tableRowCount,
         extraRowCount / tableRowCount);
   }
 
   @Override
-  public void recordDemand(PlanNode.TableScan scan, List<Column> keys) {
+  public void recordDemand(PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes) {
     demands.put(
         List.of(scan.scanId(), keys),
-        new CopyDemand(statementId, scan, getSourceColumns(scan, keys), context, sizeFactor));
+        new CopyDemand(
+            statementId, scan, getSourceColumns(scan, keys), coverage.copy().partIds(),
+            shuffledBytes * coverage.getUncoveredFraction(), context, sizeFactor));
   }
 
-  /** Called if the plan is executed. */
-  public void publishDemands() {
-    demands.values().forEach(catalog::publishDemand);
+  /**
+   * Sends the demands of a plan that is executed. If the leader builds parts that replace much of
+   * its shuffles, waits for them and returns true: the statement should then be planned again.
+   */
+  public boolean publishDemands() {
+    List<CompletableFuture<CopyDemand.Reply>> replies = new ArrayList<>();
+    for (CopyDemand demand : demands.values()) {
+      CompletableFuture<CopyDemand.Reply> reply = catalog.publishDemand(demand);
+      if (demand.shuffledBytes() > 0) {
+        replies.add(reply);
+      }
+    }
+    List<String> builtPartIds = new ArrayList<>();
+    replies.forEach(reply -> builtPartIds.addAll(waitForReply(reply).builtPartIds()));
+    if (builtPartIds.isEmpty()) {
+      return false;
+    }
+    var _ = catalog.waitForParts(builtPartIds);
+    return true;
+  }
+
+  private static CopyDemand.Reply waitForReply(CompletableFuture<CopyDemand.Reply> reply) {
+    while (true) {
+      CancellationCheck.throwIfCancelled();
+      try {
+        return Uninterruptibles.getUninterruptibly(reply, CANCELLATION_CHECK_INTERVAL);
+      } catch (ExecutionException _) {
+        return ProjectionBuilder.NO_BUILD;
+      } catch (TimeoutException _) {
+        // The build continues.
+      }
+    }
   }
 
   private static List<TableColumn> getSourceColumns(PlanNode.TableScan scan, List<Column> columns) {

@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.derived;
 
+import java.util.concurrent.CompletableFuture;
+import io.crossdock.metadata.MetadataLog;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
@@ -22,6 +24,11 @@ import java.util.function.Supplier;
 
 /** What one master knows of the workers' derived data and of the demand for it. Thread-safe. */
 public final class DerivedCatalog implements AutoCloseable {
+  private static final Duration BUILD_TIMEOUT = Duration.ofHours(1);
+
+  /** Workers report their buckets with each heartbeat. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+
   private static final int BYTES_PER_FILE = 360;
 
   /** An eighth of the heap, so that 3 GB hold a snapshot of a million files. */
@@ -34,7 +41,9 @@ public final class DerivedCatalog implements AutoCloseable {
   final TableStore tables;
   final QueryScheduler scheduler;
   private final Supplier<List<Connection>> peers;
-  private final CopyBuilder copyBuilder;
+  private final MetadataLog log;
+  private final PartRegistry registry;
+  private final ProjectionBuilder builder;
   private final Cache<ScanSource, SnapshotFiles> snapshots = createSnapshotCache();
 
   /** {@code peers} supplies the connections to the other masters. */
@@ -47,7 +56,10 @@ public final class DerivedCatalog implements AutoCloseable {
     tables = context.tableStore();
     this.scheduler = scheduler;
     this.peers = peers;
-    copyBuilder = new CopyBuilder(this, scheduler.getCopyInventory(), context.log()::isLeader);
+    log = context.log();
+    registry = new PartRegistry(log, this, scheduler.getCopyInventory());
+    builder = new ProjectionBuilder(context, this, registry);
+    workers.addListener(registry);
     Transport transport = context.transport();
     transport.registerHandler(
         EntryReport.class,
@@ -55,8 +67,21 @@ public final class DerivedCatalog implements AutoCloseable {
     transport.registerHandler(
         CopyReport.class,
         (report, origin) ->
-            scheduler.getCopyInventory().applyReport(origin.getConnection(), report));
-    transport.registerHandler(CopyDemand.class, (demand, _) -> copyBuilder.addDemand(demand));
+            workers
+                .findWorker(origin.getConnection())
+                .ifPresent(worker -> scheduler.getCopyInventory().applyReport(worker, report)));
+    transport.registerHandler(
+        CopyDemand.class, (demand, origin) -> builder.handleDemand(demand).thenAccept(origin::reply));
+  }
+
+  /** Requires that the local log is current. */
+  public void start() {
+    registry.start();
+  }
+
+  /** Returns this master's rows of {@code system.projections}. */
+  public List<ProjectionRow> listProjections() {
+    return registry.listRows();
   }
 
   static <K> Cache<K, SnapshotFiles> createSnapshotCache() {
@@ -78,13 +103,34 @@ public final class DerivedCatalog implements AutoCloseable {
     return files;
   }
 
-  void publishDemand(CopyDemand demand) {
-    copyBuilder.addDemand(demand);
-    peers.get().forEach(peer -> peer.send(Lane.BATCH, demand));
+  /** Returns the leader's reply. The others answer at once. Never blocks. */
+  CompletableFuture<CopyDemand.Reply> publishDemand(CopyDemand demand) {
+    if (log.isLeader()) {
+      return builder.handleDemand(demand);
+    }
+    CompletableFuture<CopyDemand.Reply> leaderReply = new CompletableFuture<>();
+    CompletableFuture.allOf(
+            peers.get().stream()
+                .map(peer ->
+                    peer.request(Lane.QUERY, demand, CopyDemand.Reply.class, BUILD_TIMEOUT)
+                        .thenAccept(response -> {
+                          if (response.message().isFromLeader()) {
+                            leaderReply.complete(response.message());
+                          }
+                        }))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> leaderReply.complete(ProjectionBuilder.NO_BUILD));
+    return leaderReply;
+  }
+
+  /** Returns false unless the workers soon report all buckets of these built parts. Blocks. */
+  boolean waitForParts(List<String> partIds) {
+    return scheduler.getCopyInventory().waitForParts(partIds, REPORT_TIMEOUT);
   }
 
   @Override
   public void close() {
-    copyBuilder.close();
+    builder.close();
+    registry.close();
   }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.derived;
 
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.TableColumn;
 import com.google.common.collect.Maps;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileId;
@@ -25,14 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The data files of one table snapshot, and the parts that are valid for it. Immutable. */
 final class SnapshotFiles {
-  /**
-   * The most rows of a bucket, relative to the mean. An ordinary shuffle can split a larger one.
-   */
-  private static final double MAX_IMBALANCE = 2;
-
-  /** A bucket may exceed that limit by one page of keys, which is never divided. */
-  private static final long TOLERATED_ROW_COUNT = 4096;
-
   /** In the order in which the files were added. */
   final Map<FileId, Long> rowCountsByFile = new LinkedHashMap<>();
 
@@ -75,30 +69,37 @@ final class SnapshotFiles {
     return splits.stream().map(this::findFile).filter(Objects::nonNull).collect(Collectors.toSet());
   }
 
-  Set<Long> hashDirectories(Collection<FileId> files) {
-    return Maps.filterValues(idsByPath, Set.copyOf(files)::contains).keySet().stream()
-        .flatMap(path -> BlobLocations.streamPrefixes(path).skip(1))
-        .distinct()
-        .map(FileId::hashPath)
-        .collect(Collectors.toUnmodifiableSet());
-  }
-
   long countRows(Collection<FileId> files) {
     return files.stream().mapToLong(file -> rowCountsByFile.getOrDefault(file, 0L)).sum();
   }
 
+  boolean hasFilesOf(CopyPart part) {
+    return rowCountsByFile.keySet().containsAll(part.files());
+  }
+
+  long countRows(CopyPart part, Set<FileId> scannedFiles) {
+    return countRows(part.files().stream().filter(scannedFiles::contains).toList());
+  }
+
   /**
-   * Returns disjoint parts whose files are all in the snapshot, the most complete and newest first.
+   * Returns disjoint parts with {@code columns} and some of {@code scannedFiles}, whose files are all
+   * in the snapshot. It prefers those with the most scanned rows, and then the newest.
    */
-  List<HeldPart> selectParts(Stream<HeldPart> candidates, List<LiveWorker> workers) {
-    record RankedPart(HeldPart held, int bucketCount) {}
+  List<HeldPart> selectParts(
+      List<HeldPart> candidates, int bucketCount, Collection<TableColumn> columns, Set<FileId> scannedFiles) {
+    record RankedPart(HeldPart held, double rowCount) {}
+
     List<HeldPart> selected = new ArrayList<>();
     Set<FileId> coveredFiles = new HashSet<>();
-    candidates
-        .filter(held -> rowCountsByFile.keySet().containsAll(held.part().files()))
-        .map(held -> new RankedPart(held, held.listBuckets(workers).size()))
+    candidates.stream()
+        .filter(held ->
+            held.part().bucketCount() == bucketCount
+                && held.part().columns().containsAll(columns)
+                && !Collections.disjoint(scannedFiles, held.part().files())
+                && hasFilesOf(held.part()))
+        .map(held -> new RankedPart(held, countRows(held.part(), scannedFiles) * held.getHeldFraction()))
         .sorted(
-            Comparator.comparingInt(RankedPart::bucketCount)
+            Comparator.comparingDouble(RankedPart::rowCount)
                 .thenComparingLong(ranked -> ranked.held().part().createdMillis())
                 .reversed())
         .map(RankedPart::held)
@@ -109,19 +110,5 @@ final class SnapshotFiles {
           }
         });
     return selected;
-  }
-
-  /** Returns whether a hot key has made one bucket of {@code parts} too large for one task. */
-  static boolean isSkewed(List<HeldPart> parts, List<LiveWorker> workers) {
-    Map<Integer, Long> rowCounts = new HashMap<>();
-    parts.forEach(held ->
-        held.listBuckets(workers)
-            .forEach((bucket, count) -> rowCounts.merge(bucket, count, Long::sum)));
-    double meanRowCount =
-        parts.stream()
-            .mapToDouble(held -> (double) held.part().rowCount() / held.part().bucketCount())
-            .sum();
-    return rowCounts.values().stream()
-        .anyMatch(count -> count > MAX_IMBALANCE * meanRowCount + TOLERATED_ROW_COUNT);
   }
 }

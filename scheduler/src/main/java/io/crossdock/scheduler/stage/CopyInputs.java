@@ -1,356 +1,155 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.primitives.Ints;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import io.crossdock.scheduler.membership.LiveWorker;
+import java.util.Map;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
-import io.crossdock.plan.BucketedCopy;
-import io.crossdock.plan.Stage;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-
 /**
- * Places the tasks of a stage on the holders of its inputs' buckets. Reports only predict what a
- * worker holds: an attempt that lacks a bucket fails, and the inputs then shuffle that bucket.
+ * Decides which buckets the inputs of a stage must shuffle. Reports only predict what workers hold:
+ * an attempt that can read a bucket from no replica fails, and the inputs then shuffle that bucket.
  */
 final class CopyInputs {
-  /** Each miss costs an attempt, so a task that misses more parts gets all its rows by shuffle. */
-  private static final int MAX_MISSED_PART_COUNT = 2;
+  /** Each miss costs an attempt, so after this many the stage gets all its rows by shuffle. */
+  private static final int MAX_MISS_COUNT = 2;
 
   private final StageRun consumer;
-  private final JobWorkers jobWorkers;
-  private final Map<StageRun, CopyOutput> outputs = new LinkedHashMap<>();
-  private final int partitionsPerBucket;
+  private final CopyInventory inventory;
+  private final List<StageRun> producers;
+  private final List<CopyOutput> outputs;
+  private final int bucketCount;
 
-  /** The buckets that the stage processes. */
-  private final List<Integer> buckets;
-
-  /** Any worker can process a bucket that is absent. */
-  private final Map<Integer, WorkerSlots> ownersByBucket = new HashMap<>();
-
-  /**
-   * The workers with rows of each bucket: the most rows first. Among equals, avoided workers are
-   * last, and replicas follow the others.
-   */
-  private final Map<Integer, List<WorkerSlots>> holdersByBucket = new HashMap<>();
-
-  /** Requires an input with a {@link BucketedCopy}. */
-  CopyInputs(StageRun consumer, JobPlan plan, JobWorkers jobWorkers, CopyInventory inventory) {
-    this.jobWorkers = jobWorkers;
+  private CopyInputs(StageRun consumer, List<StageRun> producers, JobPlan plan, CopyInventory inventory) {
     this.consumer = consumer;
-    List<WorkerSlots> workers =
-        jobWorkers.getLiveWorkers().stream().filter(WorkerSlots::isEligibleForLayout).toList();
-    for (StageRun input : consumer.inputs) {
-      if (input.stage.copy() != null) {
-        input.copyOutput = new CopyOutput(input, plan, inventory);
-        outputs.put(input, input.copyOutput);
+    this.producers = producers;
+    this.inventory = inventory;
+    outputs = producers.stream().map(producer -> new CopyOutput(producer, plan, inventory)).toList();
+    bucketCount = producers.getFirst().stage.partitionCount();
+  }
+
+  /**
+   * Call before the layout of an input of {@code consumer} that has a {@link BucketedCopy}. The first
+   * call decides for all such inputs. If none has a part, they stay ordinary shuffles.
+   */
+  static void attachTo(StageRun consumer, JobPlan plan, CopyInventory inventory) {
+    List<StageRun> producers = consumer.inputs.stream().filter(input -> input.stage.copy() != null).toList();
+    if (consumer.copyInputs != null || producers.stream().anyMatch(input -> input.hasChosenLayout)) {
+      return;
+    }
+    CopyInputs inputs = new CopyInputs(consumer, producers, plan, inventory);
+    if (inputs.outputs.stream().anyMatch(output -> !output.parts.isEmpty())) {
+      consumer.copyInputs = inputs;
+      for (int index = 0; index < producers.size(); index++) {
+        producers.get(index).copyOutput = inputs.outputs.get(index);
       }
     }
-    Stage stage = outputs.keySet().iterator().next().stage;
-    BucketedCopy copy = requireNonNull(stage.copy());
-    partitionsPerBucket = stage.partitionCount() / copy.bucketCount();
-    BucketedCopy.Build build = copy.build();
-    if (build == null) {
-      buckets = IntStream.range(0, copy.bucketCount()).boxed().toList();
-      rankHolders(workers);
-      holdersByBucket.forEach((bucket, holders) -> ownersByBucket.put(bucket, holders.getFirst()));
-    } else {
-      buckets = build.workerNamesByBucket().keySet().stream().sorted().toList();
-      Map<String, WorkerSlots> workersByName = new HashMap<>();
-      workers.forEach(worker -> workersByName.put(worker.getWorker().name(), worker));
-      build
-          .workerNamesByBucket()
-          .forEach(
-              (bucket, name) -> ownersByBucket.compute(bucket, (_, _) -> workersByName.get(name)));
-    }
-    shuffleMissingBuckets(buckets);
   }
 
-  private void rankHolders(List<WorkerSlots> workers) {
-    record Holding(int bucket, WorkerSlots worker, boolean isAvoided, boolean isReplica) {}
-    Map<Holding, Long> rowCounts = new LinkedHashMap<>();
-    for (WorkerSlots worker : workers) {
-      boolean isAvoided = worker.getSpeed().isSlow();
-      for (CopyOutput output : outputs.values()) {
-        for (CopyOutput.Part part : output.parts) {
-          part.held
-              .getBuckets(worker.getWorker())
-              .forEach((bucket, rowCount) ->
-                  rowCounts.merge(
-                      new Holding(
-                          bucket,
-                          worker,
-                          isAvoided,
-                          part.held.isReplica(worker.getWorker(), bucket)),
-                      rowCount,
-                      Long::sum));
-        }
-      }
-    }
-    rowCounts.entrySet().stream()
-        .sorted(
-            Map.Entry.<Holding, Long>comparingByValue()
-                .reversed()
-                .thenComparing(entry -> entry.getKey().isAvoided())
-                .thenComparing(entry -> entry.getKey().isReplica()))
-        .map(Map.Entry::getKey)
-        .forEachOrdered(holding ->
-            holdersByBucket
-                .computeIfAbsent(holding.bucket(), _ -> new ArrayList<>())
-                .add(holding.worker()));
-  }
-
-  private boolean isHeldByOwner(CopyOutput.Part part, int bucket) {
-    WorkerSlots owner = ownersByBucket.get(bucket);
-    return owner != null && part.held.getBuckets(owner.getWorker()).containsKey(bucket);
-  }
-
-  /** A second scan outputs the buckets of all uncommitted tasks, so that none causes a third. */
-  private void shuffleBuckets(Function<CopyOutput.Part, Collection<Integer>> bucketSelector) {
-    for (CopyOutput output : outputs.values()) {
+  /**
+   * Returns a map with a shard for each bucket. It omits a replica that would read more of the
+   * bucket's rows from the other one than that would from it, such as one that still copies them.
+   */
+  private PlacementMap locateBuckets(PlacementMap placement) {
+    long[] firstAdvantages = new long[bucketCount];
+    for (CopyOutput output : outputs) {
       for (CopyOutput.Part part : output.parts) {
-        Set<Integer> selected = new HashSet<>(bucketSelector.apply(part));
-        if (part.needsRescan(selected)) {
-          consumer.tasks.stream()
-              .filter(task -> task.committed == null)
-              .forEach(task -> selected.addAll(listBuckets(task)));
+        long rowCount = part.held.part().rowCount();
+        part.held.firstBuckets().stream().forEach(bucket -> firstAdvantages[bucket] += rowCount);
+        part.held.secondBuckets().stream().forEach(bucket -> firstAdvantages[bucket] -= rowCount);
+      }
+    }
+    int[] firstReplicas = new int[bucketCount];
+    int[] secondReplicas = new int[bucketCount];
+    int[] fillingReplicas = new int[bucketCount];
+    Arrays.fill(fillingReplicas, PlacementMap.NONE);
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      int shard = placement.findShard(CopyPart.computePlacementHash(bucket, bucketCount));
+      long advantage = firstAdvantages[bucket];
+      firstReplicas[bucket] = (advantage < 0 ? placement.secondReplicas() : placement.firstReplicas())[shard];
+      secondReplicas[bucket] = advantage == 0 ? placement.secondReplicas()[shard] : PlacementMap.NONE;
+    }
+    return new PlacementMap(placement.version(), placement.workerNames(), firstReplicas, secondReplicas, fillingReplicas);
+  }
+
+  /** Returns the fixed tasks, or none if the workers claim the buckets. */
+  StageLayout createLayout(JobSpec job, JobWorkers workers) {
+    PlacementMap map = locateBuckets(workers.getPlacementMap());
+    long rowCount = outputs.stream().flatMap(output -> output.parts.stream()).mapToLong(part -> part.held.part().rowCount()).sum();
+    long bucketRowCount = Math.max(1, rowCount / bucketCount);
+    if (job.durability() == null && !consumer.isRoot()) {
+      long[] rowCounts = new long[bucketCount];
+      Arrays.fill(rowCounts, bucketRowCount);
+      consumer.claims = StageClaims.ofPartitions(job, consumer, workers, map, rowCounts);
+      return new StageLayout(List.of());
+    }
+    Map<String, LiveWorker> workersByName = new TreeMap<>();
+    WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers())
+        .forEach(worker -> workersByName.put(worker.getWorker().name(), worker.getWorker()));
+    List<String> names = List.copyOf(workersByName.keySet());
+    Map<String, List<Integer>> bucketsByWorker = new TreeMap<>();
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      String replica = map.findReplica(bucket, workersByName::containsKey);
+      bucketsByWorker
+          .computeIfAbsent(replica == null ? names.get(bucket % names.size()) : replica, _ -> new ArrayList<>())
+          .add(bucket);
+    }
+    // The tasks of a result start in order, so each worker's first task precedes any second one.
+    ListMultimap<Integer, TaskInput> tasksByWave = MultimapBuilder.treeKeys().arrayListValues().build();
+    bucketsByWorker.forEach((name, buckets) -> {
+      int coreCount = requireNonNull(workersByName.get(name)).coreCount();
+      int driverCount = consumer.isRoot() ? 1 : coreCount;
+      long maxRowCount =
+          consumer.isRoot() ? TaskSizer.MAX_ORDERED_TASK_ROWS : TaskSizer.getMaxTaskRows(job.workloadClass(), coreCount);
+      int taskSize = Math.clamp(maxRowCount / bucketRowCount, 1, Math.ceilDiv(buckets.size() * driverCount, coreCount));
+      int wave = 0;
+      for (List<Integer> group : Lists.partition(buckets, taskSize)) {
+        tasksByWave.put(
+            wave++,
+            new TaskInput(List.of(), 0, bucketCount, name, null, Math.min(driverCount, group.size()), 0, Ints.toArray(group)));
+      }
+    });
+    return new StageLayout(List.copyOf(tasksByWave.values()));
+  }
+
+  /** An attempt of {@code task} on {@code sender} could not read {@code bucket} of the part {@code partId}. */
+  void handleMiss(Task task, String partId, int bucket, WorkerSlots sender) {
+    // The worker that the layout prefers may be the lost one.
+    task.preferredWorker = sender.getWorker().name();
+    consumer.rebuildPendingTasks();
+    for (CopyOutput output : outputs) {
+      for (CopyOutput.Part part : output.parts) {
+        HeldPart held = inventory.findPart(part.held.part().id());
+        BitSet buckets = held == null ? new BitSet() : held.findMissingBuckets();
+        // A miss that no report explains, as of an evicted part, usually recurs for other buckets.
+        if (held == null
+            || task.lostInputCount > MAX_MISS_COUNT
+            || (held.part().id().equals(partId) && !buckets.get(bucket) && !part.isShuffled(bucket))) {
+          buckets.set(0, bucketCount);
         }
-        output.shuffleBuckets(part, selected);
+        output.shuffleBuckets(part, buckets);
       }
     }
   }
 
-  /** Returns tasks of up to {@code driversPerTask} adjacent buckets with the same holders. */
-  StageLayout createLayout(int driversPerTask) {
-    Multiset<Optional<WorkerSlots>> taskCounts = HashMultiset.create();
-    Map<Integer, List<TaskInput>> tasksByWave = new TreeMap<>();
-    for (int index = 0; index < buckets.size(); ) {
-      int first = buckets.get(index);
-      WorkerSlots owner = ownersByBucket.get(first);
-      int end = first;
-      while (index < buckets.size()
-          && buckets.get(index) == end
-          && ownersByBucket.get(end) == owner
-          && Objects.equals(holdersByBucket.get(end), holdersByBucket.get(first))
-          && end - first < (owner == null ? 1 : driversPerTask)) {
-        index++;
-        end++;
-      }
-      // The tasks of a result start in order, so each worker's first task precedes any second one.
-      tasksByWave
-          .computeIfAbsent(taskCounts.add(Optional.ofNullable(owner), 1), _ -> new ArrayList<>())
-          .add(
-              new TaskInput(
-                  List.of(),
-                  first * partitionsPerBucket,
-                  end * partitionsPerBucket,
-                  owner == null ? null : owner.getWorker().name(),
-                  null,
-                  Math.min(driversPerTask, (end - first) * partitionsPerBucket),
-                  0));
-    }
-    return new StageLayout(tasksByWave.values().stream().flatMap(List::stream).toList());
-  }
-
-  /** An attempt of {@code task} on {@code sender} lacks a bucket of {@code partId}. */
-  void handleMiss(Task task, String partId, WorkerSlots sender) {
-    List<Integer> taskBuckets = listBuckets(task);
-    WorkerSlots owner = findOwner(task);
-    if (owner != null && sender != owner) {
-      // The owner's other tasks usually leave it too, and would each need a scan.
-      Set<Integer> movedBuckets = new HashSet<>(listUnreplicatedBuckets(owner));
-      movedBuckets.addAll(taskBuckets);
-      shuffleBuckets(_ -> movedBuckets);
-    } else if (owner == null || task.lostInputCount > MAX_MISSED_PART_COUNT) {
-      shuffleBuckets(_ -> taskBuckets);
-    } else {
-      // A part that one owner has evicted or replaced is usually missing on the others too.
-      shuffleBuckets(part -> part.held.part().id().equals(partId) ? buckets : List.of());
-    }
-  }
-
-  private List<Integer> listBuckets(Task task) {
-    return IntStream.range(
-            task.input.startPartition() / partitionsPerBucket,
-            task.input.endPartition() / partitionsPerBucket)
-        .boxed()
-        .toList();
-  }
-
-  /**
-   * Moves the pending tasks of owners that are lost or get no tasks to their next holders, and
-   * shuffles what those lack. Returns whether any task has moved.
-   */
-  boolean moveOrphanedTasks() {
-    List<Integer> movedBuckets = new ArrayList<>();
-    for (Task task : consumer.tasks) {
-      int firstBucket = task.input.startPartition() / partitionsPerBucket;
-      WorkerSlots owner = ownersByBucket.get(firstBucket);
-      if (task.committed == null
-          && task.attempts.isEmpty()
-          && owner != null
-          && !isEligible(owner)) {
-        WorkerSlots next =
-            holdersByBucket.getOrDefault(firstBucket, List.of()).stream()
-                .filter(this::isEligible)
-                .findFirst()
-                .orElse(null);
-        setOwner(task, next);
-        movedBuckets.addAll(listBuckets(task));
-      }
-    }
-    if (!movedBuckets.isEmpty()) {
-      consumer.rebuildPendingTasks();
-      shuffleMissingBuckets(movedBuckets);
-    }
-    return !movedBuckets.isEmpty();
-  }
-
-  /**
-   * Moves a pending task to each idle worker that has all its buckets, so that a slow, cold or
-   * suspected owner delays the stage less. Returns whether any task has moved.
-   */
-  boolean moveTasksToIdleHolders() {
-    if (!consumer.hasRunnableTasks()) {
-      return false;
-    }
-    Set<WorkerSlots> targets = new HashSet<>();
-    for (Task task : consumer.tasks.reversed()) {
-      if (task.committed != null || !task.attempts.isEmpty()) {
-        continue;
-      }
-      listOtherHolders(task)
-          .filter(worker ->
-              consumer.countDriversOn(worker) == 0
-                  && consumer.getPendingTasks().countPreferred(worker.getWorker().name()) == 0
-                  && !targets.contains(worker))
-          .findFirst()
-          .ifPresent(worker -> {
-            targets.add(worker);
-            setOwner(task, worker);
-          });
-    }
-    if (!targets.isEmpty()) {
-      consumer.rebuildPendingTasks();
-    }
-    return !targets.isEmpty();
-  }
-
-  /**
-   * Lets other workers run the tasks of a suspected {@code owner}: a pending one moves to a worker
-   * that has all its buckets, and those that no other has are shuffled.
-   *
-   * @return the number of scan tasks that this adds
-   */
-  int replaceOwner(WorkerSlots owner) {
-    for (Task task : listUncommittedTasks(owner)) {
-      if (task.attempts.isEmpty()) {
-        listOtherHolders(task)
-            .findFirst()
-            .ifPresent(holder -> {
-              consumer.getPendingTasks().removeTask(task);
-              setOwner(task, holder);
-              consumer.getPendingTasks().addTask(task);
-            });
-      }
-    }
-    if (!consumer.isNeeded || !consumer.hasCompleteInputs()) {
-      return 0;
-    }
-    List<Integer> unreplicated = listUnreplicatedBuckets(owner);
-    shuffleBuckets(_ -> unreplicated);
-    return outputs.keySet().stream()
-        .mapToInt(input -> input.tasks.size() - input.getCommittedCount())
-        .sum();
-  }
-
-  private List<Task> listUncommittedTasks(WorkerSlots owner) {
-    return consumer.tasks.stream()
-        .filter(task -> task.committed == null && findOwner(task) == owner)
-        .toList();
-  }
-
-  /** Returns the buckets of the uncommitted tasks of {@code owner} that have no other holder. */
-  private List<Integer> listUnreplicatedBuckets(WorkerSlots owner) {
-    return listUncommittedTasks(owner).stream()
-        .filter(task -> listOtherHolders(task).findAny().isEmpty())
-        .flatMap(task -> listBuckets(task).stream())
-        .toList();
-  }
-
-  private @Nullable WorkerSlots findOwner(Task task) {
-    return ownersByBucket.get(task.input.startPartition() / partitionsPerBucket);
-  }
-
-  /**
-   * Returns false if a speculative attempt or a retry on {@code worker} would cause a scan that
-   * another worker avoids.
-   */
-  boolean allowsAttempt(Task task, WorkerSlots worker) {
-    List<WorkerSlots> holders =
-        Stream.concat(Stream.ofNullable(findOwner(task)), listOtherHolders(task))
-            .filter(holder ->
-                holder.isAvailable()
-                    && isEligible(holder)
-                    && task.getPenalty(holder) == 0
-                    && task.findAttemptOn(holder) == null)
-            .toList();
-    return holders.isEmpty() || holders.contains(worker);
-  }
-
-  /** Returns the available workers, besides its owner, that have every bucket file that it has. */
-  private Stream<WorkerSlots> listOtherHolders(Task task) {
-    List<Integer> taskBuckets = listBuckets(task);
-    return holdersByBucket.getOrDefault(taskBuckets.getFirst(), List.of()).stream()
-        .filter(worker -> worker != findOwner(task) && worker.isAvailable() && isEligible(worker))
-        .filter(worker ->
-            outputs.values().stream()
-                .flatMap(output -> output.parts.stream())
-                .allMatch(part ->
-                    taskBuckets.stream()
-                        .allMatch(bucket ->
-                            !isHeldByOwner(part, bucket)
-                                || part.held.getBuckets(worker.getWorker()).containsKey(bucket))));
-  }
-
-  private boolean isEligible(WorkerSlots worker) {
-    return worker.isEligibleForLayout()
-        && jobWorkers.findWorker(worker.getWorker().address()) == worker;
-  }
-
-  private void setOwner(Task task, @Nullable WorkerSlots owner) {
-    task.preferredWorker = owner == null ? null : owner.getWorker().name();
-    listBuckets(task).forEach(bucket -> ownersByBucket.compute(bucket, (_, _) -> owner));
-  }
-
-  private void shuffleMissingBuckets(List<Integer> candidates) {
-    shuffleBuckets(
-        part -> candidates.stream().filter(bucket -> !isHeldByOwner(part, bucket)).toList());
-  }
-
-  /** Makes the inputs ordinary shuffles, for a layout whose tasks are not whole buckets. */
+  /** Makes the inputs ordinary shuffles. */
   void disableCopies() {
-    outputs
-        .keySet()
-        .forEach(input -> {
-          input.copyOutput = null;
-          input.restartTasks(0, input.tasks.size());
-        });
+    for (StageRun producer : producers) {
+      producer.copyOutput = null;
+      producer.restartTasks(0, producer.tasks.size());
+    }
     consumer.copyInputs = null;
   }
 }

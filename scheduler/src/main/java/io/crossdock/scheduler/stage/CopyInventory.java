@@ -1,95 +1,141 @@
 package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Maps;
+import java.util.BitSet;
+import io.crossdock.rpc.Connection;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.protocol.derived.CopyReport;
-import io.crossdock.rpc.Connection;
-import io.crossdock.scheduler.membership.LiveWorker;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import io.crossdock.scheduler.membership.LiveWorker;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-
-/** The buckets that connected workers have reported. It is only a prediction. Thread-safe. */
+import io.crossdock.plan.scan.PlacementMap;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+/**
+ * The logged parts of projections, and their buckets that connected replicas have reported. The
+ * buckets are only a prediction. Thread-safe.
+ */
 public final class CopyInventory {
-  /** A part, and the row count of each bucket on each worker. Immutable. */
-  public record HeldPart(
-      CopyPart part,
-      Map<Connection, Map<Integer, Long>> bucketsByHolder,
-      Map<Connection, Set<Integer>> replicaBucketsByHolder) {
-    public boolean isReplica(LiveWorker worker, int bucket) {
-      return replicaBucketsByHolder.getOrDefault(worker.connection(), Set.of()).contains(bucket);
-    }
-
-    public boolean hasBucket(LiveWorker worker, int bucket, boolean asReplica) {
-      return getBuckets(worker).containsKey(bucket) && isReplica(worker, bucket) == asReplica;
-    }
-
-    public Map<Integer, Long> getBuckets(LiveWorker worker) {
-      return bucketsByHolder.getOrDefault(worker.connection(), Map.of());
-    }
-
-    /** Returns the buckets that one of {@code workers} holds, with their row counts. */
-    public Map<Integer, Long> listBuckets(List<LiveWorker> workers) {
-      Map<Integer, Long> buckets = new HashMap<>();
-      workers.forEach(worker -> buckets.putAll(getBuckets(worker)));
+  /**
+   * A part, and the buckets that the first and the second replicas of their shards hold. Nobody
+   * changes the sets.
+   *
+   * @param sizeBytes the sum over all workers
+   */
+  public record HeldPart(CopyPart part, BitSet firstBuckets, BitSet secondBuckets, long sizeBytes) {
+    /** Returns a new set of the buckets that no replica holds. */
+    public BitSet findMissingBuckets() {
+      BitSet buckets = (BitSet) firstBuckets.clone();
+      buckets.or(secondBuckets);
+      buckets.flip(0, part.bucketCount());
       return buckets;
     }
-  }
 
-  private final Map<String, CopyPart> partsById = new HashMap<>();
-  private final Map<String, Map<Connection, Map<Integer, Long>>> holdersByPartId = new HashMap<>();
-  private final Map<Connection, Long> limitsByHolder = new HashMap<>();
-
-  /** Copied on write, because each HeldPart shares it. */
-  private Map<Connection, Set<Integer>> replicaBucketsByHolder = Map.of();
-
-  public synchronized void applyReport(Connection holder, CopyReport report) {
-    replicaBucketsByHolder =
-        new HashMap<>(Maps.filterKeys(replicaBucketsByHolder, limitsByHolder::containsKey));
-    replicaBucketsByHolder.put(holder, report.replicaBuckets());
-    report.parts().forEach(part -> partsById.putIfAbsent(part.id(), part));
-    report.rowCountsByPartId().forEach((partId, buckets) -> setBuckets(partId, holder, buckets));
-    if (limitsByHolder.put(holder, report.limitBytes()) == null) {
-      holder.getCloseFuture().whenComplete((_, _) -> removeHolder(holder));
+    public double getHeldFraction() {
+      return 1 - (double) findMissingBuckets().cardinality() / part.bucketCount();
     }
   }
 
-  private void setBuckets(String partId, Connection holder, Map<Integer, Long> buckets) {
-    // Copied on write, because each HeldPart shares it.
-    Map<Connection, Map<Integer, Long>> holders =
-        new HashMap<>(holdersByPartId.getOrDefault(partId, Map.of()));
-    holders.compute(holder, (_, _) -> buckets.isEmpty() ? null : buckets);
-    if (holders.isEmpty()) {
-      holdersByPartId.remove(partId);
-      partsById.remove(partId);
-    } else {
-      holdersByPartId.put(partId, holders);
-    }
+  private record Holder(
+      String workerName, Map<String, CopyReport.Holding> holdingsByPartId, long limitBytes) {}
+
+  private final Supplier<PlacementMap> placement;
+  private final Map<Connection, Holder> holders = new HashMap<>();
+
+  /** Computed on demand, for {@link #heldPartsMap}. */
+  private final Map<String, HeldPart> heldPartsById = new HashMap<>();
+
+  private PlacementMap heldPartsMap = PlacementMap.EMPTY;
+  private Map<String, CopyPart> partsById = Map.of();
+
+  CopyInventory(Supplier<PlacementMap> placement) {
+    this.placement = placement;
   }
 
-  private synchronized void removeHolder(Connection holder) {
-    limitsByHolder.remove(holder);
-    List.copyOf(holdersByPartId.keySet()).forEach(partId -> setBuckets(partId, holder, Map.of()));
+  public synchronized void setParts(Map<String, CopyPart> loggedPartsById) {
+    partsById = loggedPartsById;
+    heldPartsById.keySet().retainAll(partsById.keySet());
+    notifyAll();
+  }
+
+  public synchronized void applyReport(LiveWorker worker, CopyReport report) {
+    Holder previous = holders.get(worker.connection());
+    Map<String, CopyReport.Holding> holdings =
+        previous == null ? new HashMap<>() : previous.holdingsByPartId();
+    holdings.putAll(report.holdingsByPartId());
+    holdings.values().removeIf(holding -> holding.buckets().isEmpty());
+    heldPartsById.keySet().removeAll(report.holdingsByPartId().keySet());
+    holders.put(worker.connection(), new Holder(worker.name(), holdings, report.limitBytes()));
+    if (previous == null) {
+      worker.connection().getCloseFuture().whenComplete((_, _) -> removeWorker(worker));
+    }
+    notifyAll();
+  }
+
+  synchronized void removeWorker(LiveWorker worker) {
+    if (holders.remove(worker.connection()) != null) {
+      heldPartsById.clear();
+    }
   }
 
   public synchronized @Nullable HeldPart findPart(String partId) {
+    PlacementMap map = placement.get();
+    if (map != heldPartsMap) {
+      heldPartsMap = map;
+      heldPartsById.clear();
+    }
     CopyPart part = partsById.get(partId);
-    return part == null
-        ? null
-        : new HeldPart(
-            part, holdersByPartId.getOrDefault(partId, Map.of()), replicaBucketsByHolder);
+    return part == null ? null : heldPartsById.computeIfAbsent(partId, _ -> locateBuckets(part));
+  }
+
+  private HeldPart locateBuckets(CopyPart part) {
+    BitSet firstBuckets = new BitSet();
+    BitSet secondBuckets = new BitSet();
+    long sizeBytes = 0;
+    for (Holder holder : holders.values()) {
+      CopyReport.Holding holding =
+          holder.holdingsByPartId().getOrDefault(part.id(), CopyReport.Holding.EMPTY);
+      sizeBytes += holding.sizeBytes();
+      int workerIndex = heldPartsMap.workerNames().indexOf(holder.workerName());
+      for (int bucket : workerIndex < 0 ? List.<Integer>of() : holding.buckets()) {
+        int shard = heldPartsMap.findShard(CopyPart.computePlacementHash(bucket, part.bucketCount()));
+        if (heldPartsMap.firstReplicas()[shard] == workerIndex) {
+          firstBuckets.set(bucket);
+        } else if (heldPartsMap.secondReplicas()[shard] == workerIndex) {
+          secondBuckets.set(bucket);
+        }
+      }
+    }
+    return new HeldPart(part, firstBuckets, secondBuckets, sizeBytes);
   }
 
   public synchronized List<HeldPart> listParts() {
     return partsById.keySet().stream().map(id -> requireNonNull(findPart(id))).toList();
   }
 
-  /** Returns the disk budget of {@code worker} for derived data, or 0 if it is not known yet. */
-  public synchronized long getLimitBytes(LiveWorker worker) {
-    return limitsByHolder.getOrDefault(worker.connection(), 0L);
+  /** Returns whether replicas hold all buckets of these parts before the timeout. */
+  public synchronized boolean waitForParts(List<String> partIds, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!partIds.stream().map(this::findPart).allMatch(held -> held != null && held.findMissingBuckets().isEmpty())) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the sum of the sizes of the workers' stores. */
+  public synchronized long getLimitBytes() {
+    return holders.values().stream().mapToLong(Holder::limitBytes).sum();
   }
 }

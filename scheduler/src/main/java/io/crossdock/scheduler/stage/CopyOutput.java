@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.BitSet;
+import io.crossdock.plan.scan.ShardSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -29,17 +31,17 @@ final class CopyOutput {
   /** One part that the job reads or builds. */
   static final class Part {
     final HeldPart held;
-    private final Set<Integer> shuffledBuckets = new HashSet<>();
+    private final BitSet shuffledBuckets;
     private int firstTask;
     private int endTask;
 
-    private Part(HeldPart held) {
+    private Part(HeldPart held, BitSet shuffledBuckets) {
       this.held = held;
+      this.shuffledBuckets = shuffledBuckets;
     }
 
-    /** Returns whether the part's files are already scanned, but not for all of {@code buckets}. */
-    boolean needsRescan(Collection<Integer> buckets) {
-      return !shuffledBuckets.isEmpty() && !shuffledBuckets.containsAll(buckets);
+    boolean isShuffled(int bucket) {
+      return shuffledBuckets.get(bucket);
     }
   }
 
@@ -55,7 +57,7 @@ final class CopyOutput {
     Map<Long, FileId> scannedIds = identifyFiles(splits);
     parts =
         build != null
-            ? List.of(new Part(new HeldPart(build.part(), Map.of(), Map.of())))
+            ? List.of(new Part(new HeldPart(build.part(), new BitSet(), new BitSet(), 0), BitSet.valueOf(build.buckets().words())))
             : copy.partIds().stream()
                 .map(inventory::findPart)
                 .filter(Objects::nonNull)
@@ -63,7 +65,7 @@ final class CopyOutput {
                 .filter(held ->
                     held.part().files().stream()
                         .allMatch(id -> id.equals(scannedIds.getOrDefault(id.pathHash(), id))))
-                .map(Part::new)
+                .map(held -> new Part(held, held.findMissingBuckets()))
                 .toList();
   }
 
@@ -78,8 +80,10 @@ final class CopyOutput {
   }
 
   /** Makes the tasks of {@code part} output {@code buckets} too, for which they run again. */
-  void shuffleBuckets(Part part, Collection<Integer> buckets) {
-    if (part.shuffledBuckets.addAll(buckets) && !run.tasks.isEmpty()) {
+  void shuffleBuckets(Part part, BitSet buckets) {
+    int previousCount = part.shuffledBuckets.cardinality();
+    part.shuffledBuckets.or(buckets);
+    if (part.shuffledBuckets.cardinality() > previousCount && !run.tasks.isEmpty()) {
       run.restartTasks(part.firstTask, part.endTask);
     }
   }
@@ -134,9 +138,10 @@ final class CopyOutput {
             .map(part ->
                 new CopyExchange.PartTasks(
                     part.held.part().id(),
+ part.held.part().columns(), part.held.part().runColumn(),
                     part.firstTask,
                     part.endTask,
-                    Set.copyOf(part.shuffledBuckets)))
+                    new ShardSet(part.held.part().bucketCount(), part.shuffledBuckets.toLongArray())))
             .toList(),
         run.hasOutputs());
   }

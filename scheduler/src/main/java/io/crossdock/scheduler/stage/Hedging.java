@@ -109,9 +109,6 @@ final class Hedging {
               .mapToInt(StageRun::restartAttempts)
               .sum();
     }
-    if (stage.copyInputs != null) {
-      taskCount += stage.copyInputs.replaceOwner(worker);
-    }
     stage.getPendingTasks().expireQueue(worker.getWorker().name());
     return taskCount;
   }

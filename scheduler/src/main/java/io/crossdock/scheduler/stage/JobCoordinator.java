@@ -337,15 +337,12 @@ final class JobCoordinator {
             yield ++task.diskContentionCount >= MAX_DISK_CONTENTIONS_PER_TASK;
           }
         };
-    String lostName = report.lostInput() == null ? "" : report.lostInput().name();
-    if (stage.copyInputs != null && lostName.startsWith(CopyExchange.MISSING_SEGMENT_PREFIX)) {
-      stage.copyInputs.handleMiss(
-          task, lostName.substring(CopyExchange.MISSING_SEGMENT_PREFIX.length()), sender);
+    CopyExchange.MissingBucket missing =
+        report.lostInput() == null ? null : CopyExchange.MissingBucket.parseSegmentName(report.lostInput().name());
+    if (stage.copyInputs != null && missing != null) {
+      stage.copyInputs.handleMiss(task, missing.partId(), missing.bucket(), sender);
     } else if (report.kind() == FailureKind.LOST_INPUT) {
-      // The first loss is seldom the reader's fault, and leaving its buckets can cause a scan.
-      if (stage.copyInputs == null || task.lostInputCount > 1) {
-        task.recordLostInput(sender);
-      }
+      task.recordLostInput(sender);
     } else {
       task.recordWorkerFault(sender);
     }
@@ -423,10 +420,6 @@ final class JobCoordinator {
           && stage.hasCompleteInputs()
           && stage.lateTasks.repeatLateTasks(
               statistics.getElapsedNanos(stage), budgets, workers.getLiveWorkers().size())) {
-        dispatcher.requestDispatch();
-      }
-      if (stage.copyInputs != null
-          && (stage.copyInputs.moveOrphanedTasks() || stage.copyInputs.moveTasksToIdleHolders())) {
         dispatcher.requestDispatch();
       }
     }
@@ -572,11 +565,8 @@ final class JobCoordinator {
     }
     result.setCoreCount(
         available.stream().mapToInt(worker -> worker.getWorker().coreCount()).sum());
-    if (stage.stage.copy() != null
-        && stage.copyOutput == null
-        && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
-      StageRun consumer = requireNonNull(Iterables.getOnlyElement(stage.consumers));
-      consumer.copyInputs = new CopyInputs(consumer, spec.plan(), workers, copyInventory);
+    if (stage.stage.copy() != null && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
+      CopyInputs.attachTo(requireNonNull(Iterables.getOnlyElement(stage.consumers)), spec.plan(), copyInventory);
     }
     StageLayout layout =
         isOutputEmpty

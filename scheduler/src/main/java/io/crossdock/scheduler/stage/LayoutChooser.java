@@ -183,7 +183,7 @@ final class LayoutChooser {
                     sizer.getDriversPerTask()));
     if (run.copyInputs != null) {
       if (splitLayout.isEmpty()) {
-        return run.copyInputs.createLayout(driversPerTask);
+        return run.copyInputs.createLayout(job, workers);
       }
       run.copyInputs.disableCopies();
     }

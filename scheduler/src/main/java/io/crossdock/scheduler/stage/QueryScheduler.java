@@ -45,7 +45,7 @@ public final class QueryScheduler implements Membership.Listener {
   private static final Executor MAILBOX_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("job-mailbox-", 1).daemon().factory());
 
-  private final CopyInventory copyInventory = new CopyInventory();
+  private final CopyInventory copyInventory = new CopyInventory(this::getPlacementMap);
 
   private final Executor executor;
   private final LongSupplier nanoClock;
@@ -190,23 +190,6 @@ public final class QueryScheduler implements Membership.Listener {
     return copyInventory;
   }
 
-  /** Like {@link #listBucketHolders}, without those that are warming up. */
-  public List<LiveWorker> listActiveBucketHolders() {
-    return listWorkers(WorkerSlots::isActive);
-  }
-
-  /** Returns the workers on which bucketed copies are placed, in name order. */
-  public List<LiveWorker> listBucketHolders() {
-    return listWorkers(WorkerSlots::canHoldBuckets);
-  }
-
-  private List<LiveWorker> listWorkers(Predicate<WorkerSlots> isListed) {
-    return workers.values().stream()
-        .filter(isListed)
-        .map(WorkerSlots::getWorker)
-        .sorted(Comparator.comparing(LiveWorker::name))
-        .toList();
-  }
 
   public boolean hasJob(String jobId) {
     return jobs.containsKey(jobId);
@@ -264,6 +247,7 @@ public final class QueryScheduler implements Membership.Listener {
 
   @Override
   public void onWorkerLost(LiveWorker worker) {
+    copyInventory.removeWorker(worker);
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> changed = new LinkedHashMap<>(workers);
       WorkerSlots lost = requireNonNull(changed.remove(worker.address()));

@@ -75,7 +75,7 @@ final class RelayPlan {
     int taskCount = run.estimateTaskCount();
     Map<PlanNode.ExchangeRead, Long> taskBytesByRead = new HashMap<>();
     for (PlanNode.ExchangeRead read : run.reads) {
-      if (run.claims != null && !read.isReplicated()) {
+      if ((run.claims != null || run.copyInputs != null) && !read.isReplicated()) {
         // A band needs tasks with fixed, adjacent partitions.
         continue;
       }

@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.metastore.job.StageLayout.ProducerSlice;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -15,6 +16,7 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.ShardGrant;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
@@ -35,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class StageRun {
   /** About the time that a task loses by reading its columns from a busy blob store. */
   private static final int LOCALITY_WAIT_TICKS = 10;
-
-  /** A task that leaves the holder of its buckets causes a scan of the whole table. */
-  private static final int BUCKET_OWNER_WAIT_TICKS = Integer.MAX_VALUE;
 
   final Stage stage;
   final List<PlanNode.TableScan> scans;
@@ -256,11 +255,7 @@ final class StageRun {
     }
     stalledTasks.removeIf(
         task -> task.attempts.size() != 1 || !task.attempts.getFirst().needsSpeculation());
-    Task task =
-        stalledTasks.stream()
-            .filter(stalled -> copyInputs == null || copyInputs.allowsAttempt(stalled, worker))
-            .findFirst()
-            .orElse(null);
+    Task task = stalledTasks.stream().findFirst().orElse(null);
     stalledTasks.remove(task);
     return task;
   }
@@ -414,10 +409,9 @@ final class StageRun {
   void rebuildPendingTasks() {
     pending =
         new PendingTasks(
-            copyInputs != null
-                ? BUCKET_OWNER_WAIT_TICKS
-                : needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
-    tasks.stream().filter(Task::isPending).forEach(pending::addTask);
+            copyInputs != null || needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
+    tasks.stream()
+        .filter(Task::isPending).forEach(pending::addTask);
   }
 
   /**
@@ -463,7 +457,15 @@ final class StageRun {
         relayPlan == null || id.attemptNumber() > 0
             ? Map.of()
             : relayPlan.createRoutes(task, worker),
-        task.shards == null ? null : requireNonNull(claims).createFirstGrant(task, worker));
+        createFirstGrant(task, worker));
+  }
+
+  private @Nullable ShardGrant createFirstGrant(Task task, WorkerSlots worker) {
+    int[] partitions = task.input.partitions();
+    if (partitions != null) {
+      return new ShardGrant(task.input.endPartition(), partitions, List.of(), true);
+    }
+    return task.shards == null ? null : requireNonNull(claims).createFirstGrant(task, worker);
   }
 
   Split getSplit(StageLayout.SplitReference reference) {
@@ -627,11 +629,7 @@ final class StageRun {
       }
     }
     TaskDivider.divideTasks(job, this, lostTasks, workers.getLiveWorkers().size());
-    if (copyInputs == null) {
-      pending.expireQueue(worker.getWorker().name());
-    } else {
-      copyInputs.moveOrphanedTasks();
-    }
+    pending.expireQueue(worker.getWorker().name());
   }
 
   /** Gives the pending {@code task} the first of {@code pieces}, and adds a task for each other. */

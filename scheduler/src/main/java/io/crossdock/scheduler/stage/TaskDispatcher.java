@@ -200,8 +200,7 @@ final class TaskDispatcher {
     }
     Predicate<Task> isEligible =
         candidate ->
-            isEligible(candidate, worker)
-                && (stage.copyInputs == null || stage.copyInputs.allowsAttempt(candidate, worker));
+            isEligible(candidate, worker);
     if (stage.hasIsolatedTasks()) {
       // The other tasks of the stage wait, because they could end further workers.
       return stage.pollIsolatedTask(isEligible);

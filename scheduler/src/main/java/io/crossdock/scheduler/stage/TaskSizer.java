@@ -45,7 +45,7 @@ final class TaskSizer {
   private static final double TAIL_FRACTION = 0.25;
 
   /** A task of the root stage is a segment of a result, or a written file. */
-  private static final long MAX_ORDERED_TASK_ROWS = 4_000_000;
+  static final long MAX_ORDERED_TASK_ROWS = 4_000_000;
 
   /** Keeps the requests of a shuffle proportional to its bytes, not to the workers squared. */
   static final long MIN_BYTES_PER_REQUEST = 24 << 10;

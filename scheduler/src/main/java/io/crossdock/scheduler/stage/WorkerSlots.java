@@ -88,10 +88,6 @@ final class WorkerSlots {
     return eligible.isEmpty() ? workers.stream().filter(WorkerSlots::isActive).toList() : eligible;
   }
 
-  boolean canHoldBuckets() {
-    return !isDraining;
-  }
-
   /** Ignores a suspicion, which usually ends sooner than a stage. */
   boolean isEligibleForLayout() {
     return isActive() && remainingExclusionHeartbeats.get() == 0;

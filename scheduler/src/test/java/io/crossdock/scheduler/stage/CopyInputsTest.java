@@ -1,5 +1,10 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.stream.Collectors;
+import io.crossdock.plan.table.FileId;
+import java.util.stream.IntStream;
+import com.google.common.primitives.Ints;
+import io.crossdock.plan.scan.PlacementMap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,11 +50,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs a stage with a bucketed copy and its consumer on three workers of two cores, by single
- * scheduler events.
+ * Runs a stage with a projection and its consumer on four workers, by single scheduler events.
+ * Worker {@code w} is the first replica of the buckets {@code w} and {@code w + 4}, and the next
+ * worker is the second.
  */
 final class CopyInputsTest {
-  private static final int PARTITION_COUNT = 6;
+  private static final int WORKER_COUNT = 4;
+  private static final int PARTITION_COUNT = 8;
   private static final Split BASE_FILE = createSplit("base");
   private static final Split OTHER_FILE = createSplit("other");
   private static final List<CopyPart> PARTS = List.of(createPart("base"), createPart("other"));
@@ -58,7 +65,13 @@ final class CopyInputsTest {
   private record StartedTask(
       SimulatedWorker worker, TaskAssignment assignment, CopyExchange exchange) {
     List<Set<Integer>> listShuffledBuckets() {
-      return exchange.parts().stream().map(CopyExchange.PartTasks::shuffledBuckets).toList();
+      return exchange.parts().stream()
+          .map(part -> part.shuffledBuckets().streamShards().boxed().collect(Collectors.toSet()))
+          .toList();
+    }
+
+    List<Integer> listBuckets() {
+      return Ints.asList(requireNonNull(assignment.firstGrant()).shards());
     }
   }
 
@@ -69,23 +82,39 @@ final class CopyInputsTest {
 
   @BeforeEach
   void addWorkers() {
-    addWorker(4, 5);
-    addWorker(0, 3);
-    addWorker(1, 2);
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      workers.add(new SimulatedWorker(new Simulation(0, Simulation.Faults.ONE_CRASH), index, 1));
+      scheduler.onWorkerJoined(workers.getLast().identity);
+    }
+    scheduler.setPlacementMap(
+        new PlacementMap(
+            1,
+            workers.stream().map(worker -> worker.identity.name()).toList(),
+            IntStream.range(0, PARTITION_COUNT).map(shard -> shard % WORKER_COUNT).toArray(),
+            IntStream.range(0, PARTITION_COUNT).map(shard -> (shard + 1) % WORKER_COUNT).toArray(),
+            IntStream.range(0, PARTITION_COUNT).map(_ -> PlacementMap.NONE).toArray()));
+    scheduler.getCopyInventory().setParts(Maps.uniqueIndex(PARTS, CopyPart::id));
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      reportBuckets(index, index, index + WORKER_COUNT);
+    }
   }
 
   @Test
-  void skipsTheScanAndRunsEachPartitionOnItsHolder() {
+  void skipsTheScanAndRunsEachBucketOnItsHolder() {
     submitJob(BASE_FILE);
     assertThat(takeTasks(1))
-        .extracting(task -> task.assignment().firstPartition())
-        .containsExactly(4, 5, 0, 3, 1, 2);
+        .extracting(StartedTask::listBuckets)
+        .containsExactly(List.of(0, 4), List.of(1, 5), List.of(2, 6), List.of(3, 7));
   }
 
   @Test
-  void skipsTheReaderOfAnEmptyStageButNotOfACopy() {
+  void workersClaimTheBucketsOfInnerStage() {
     submitJob(3, BASE_FILE);
-    takeTasks(1).forEach(task -> finishTask(task, null));
+    List<StartedTask> readers = takeTasks(1);
+    assertThat(readers)
+        .extracting(StartedTask::listBuckets)
+        .containsExactly(List.of(0, 4), List.of(1, 5), List.of(2, 6), List.of(3, 7));
+    readers.forEach(task -> finishTask(task, null));
     assertThat(takeTasks(3)).hasSize(1);
   }
 
@@ -110,211 +139,97 @@ final class CopyInputsTest {
   }
 
   @Test
-  void shufflesOnlyThePartitionsOfAWorkerThatWasLostEarlier() {
-    scheduler.onWorkerLost(workers.get(1).identity);
+  void shufflesOnlyTheBucketsWithoutLiveReplica() {
+    reportBuckets(2, 1, 2, 6);
+    loseWorker(1);
     submitJob(BASE_FILE);
-    assertThat(takeOnlyTask(0).listShuffledBuckets()).containsOnly(Set.of(0, 3));
+    assertThat(takeTasks(0).getFirst().listShuffledBuckets()).containsOnly(Set.of(5));
   }
 
   @Test
-  void aTaskMovesToTheReplicaOnlyWhenItsOwnerIsLost() {
-    reportBuckets(workers.get(0), Set.of(1, 2), 1, 2, 4, 5);
+  void ignoresBucketOnWorkerThatIsNoReplica() {
+    reportBuckets(1, 1);
+    reportBuckets(3, 3, 5, 7);
     submitJob(BASE_FILE);
-    List<StartedTask> readers = takeTasks(1);
-    assertThat(readers)
-        .extracting(task -> task.assignment().firstPartition())
-        .containsExactly(4, 5, 0, 3, 1, 2);
-    readers.subList(0, 4).forEach(this::finishTask);
-    scheduler.onWorkerLost(workers.get(2).identity);
+    assertThat(takeOnlyTask(0).listShuffledBuckets()).containsOnly(Set.of(5));
+  }
+
+  @Test
+  void prefersSecondReplicaOfBucketThatTheFirstLacks() {
+    reportBuckets(1, 1);
+    reportBuckets(2, 2, 5, 6);
+    submitJob(BASE_FILE);
     assertThat(takeTasks(1))
-        .hasSize(2)
+        .filteredOn(task -> task.listBuckets().contains(5))
         .extracting(StartedTask::worker)
-        .containsOnly(workers.get(0));
+        .containsExactly(workers.get(2));
   }
 
   @Test
-  void anIdleWorkerTakesOnlyAPendingTaskWhoseReplicaItHas() {
-    reportPartitions(workers.get(0), 3, 4, 5);
-    reportPartitions(workers.get(1), 0);
-    reportBuckets(workers.get(2), Set.of(5), 1, 2, 5);
-    submitJob(BASE_FILE);
-    takeTasks(1).subList(2, 5).forEach(this::finishTask);
-    scheduler.handleTick();
-    assertThat(takeOnlyTask(1).worker()).isSameAs(workers.get(2));
+  void lossOfReplicatedBucketsCausesNoScan() {
+    reportBuckets(2, 1, 2, 5, 6);
+    RunningJob job = submitJob(BASE_FILE);
+    takeTasks(1).stream().filter(task -> task.worker() != workers.get(1)).forEach(this::finishTask);
+    loseWorker(1);
+    StartedTask retry = takeOnlyTask(1);
+    assertThat(retry.listBuckets()).containsExactly(1, 5);
+    finishTask(retry);
+    assertThat(job.getCompletion()).isCompleted();
   }
 
   @Test
-  void oneScanSuppliesAllBucketsOfAWorkerThatIsLostDuringTheStage() {
-    submitJob(BASE_FILE);
-    takeTasks(1).subList(0, 4).forEach(this::finishTask);
-    scheduler.onWorkerLost(workers.get(2).identity);
-
-    StartedTask scan = takeOnlyTask(0);
-    finishTask(scan);
-    assertThat(takeTasks(1))
-        .hasSize(2)
-        .extracting(StartedTask::listShuffledBuckets)
-        .containsOnly(List.of(Set.of(1, 2), Set.of(1, 2)));
+  void oneScanSuppliesAllBucketsOfLostWorker() {
+    RunningJob job = submitJob(BASE_FILE);
+    takeTasks(1).stream().filter(task -> task.worker() != workers.get(1)).forEach(this::finishTask);
+    loseWorker(1);
+    reportMiss(takeOnlyTask(1), "base", 1);
+    finishTask(takeOnlyTask(0));
+    StartedTask retry = takeOnlyTask(1);
+    assertThat(retry.listShuffledBuckets()).containsOnly(Set.of(1, 5));
+    finishTask(retry);
+    assertThat(job.getCompletion()).isCompleted();
+    assertThat(job.getCounters().recomputedTaskCount()).isZero();
   }
 
   @Test
-  void anEvictedPartIsShuffledWithoutTheOthers() {
+  void evictedPartIsShuffledOnceAndWithoutTheOthers() {
     RunningJob job = submitJob(BASE_FILE, OTHER_FILE);
     List<StartedTask> readers = takeTasks(1);
-    readers.subList(2, PARTITION_COUNT).forEach(this::finishTask);
-    reportMiss(readers.get(0), "base");
+    readers.subList(2, WORKER_COUNT).forEach(this::finishTask);
+
+    reportMiss(readers.get(0), "base", 0);
     StartedTask scan = takeOnlyTask(0);
     assertThat(scan.assignment().splits().get(0)).containsExactly(BASE_FILE);
     finishTask(scan);
     finishTask(takeOnlyTask(1));
-    reportMiss(readers.get(1), "base");
+
+    reportMiss(readers.get(1), "base", 1);
     StartedTask retry = takeOnlyTask(1);
-    assertThat(retry.worker()).isSameAs(readers.get(1).worker());
     assertThat(retry.listShuffledBuckets().getLast()).isEmpty();
     finishTask(retry);
     assertThat(job.getCompletion()).isCompleted();
   }
 
   @Test
-  void aTaskWaitsForItsBusyHolderUntilThatDrains() {
-    reportPartitions(workers.get(0), 3, 4, 5);
-    reportPartitions(workers.get(1), 0);
-    submitJob(BASE_FILE);
-    assertThat(takeTasks(1)).hasSize(5);
-    for (int tick = 0; tick < 100; tick++) {
-      workers.forEach(worker -> sendHeartbeat(worker, ClassUsage.NONE));
-      scheduler.handleTick();
-    }
-    assertThat(workers.get(1).inbox).noneMatch(StartTasks.class::isInstance);
-    scheduler.onWorkerDraining(workers.get(0).identity);
-    scheduler.handleTick();
-    assertThat(takeOnlyTask(0).listShuffledBuckets()).containsOnly(Set.of(5));
-  }
-
-  @Test
-  void aSlowWorkerKeepsItsBucketsAndRunsOnlyThoseWithoutAnotherHolder() {
-    addWorker();
-    reportBuckets(workers.get(3), Set.of(5), 5);
-    slowDownFirstWorker();
-    submitJob(BASE_FILE);
-    assertThat(takeTasks(1))
-        .hasSize(PARTITION_COUNT)
-        .filteredOn(task -> task.worker() == workers.getFirst())
-        .extracting(task -> task.assignment().firstPartition())
-        .containsExactly(4);
-    assertThat(scheduler.listBucketHolders()).contains(workers.getFirst().identity);
-  }
-
-  @Test
-  void aSlowHolderGetsItsTasksWhenItsSuspicionEnds() {
-    addWorker();
-    slowDownFirstWorker();
-    suspectFirstWorker();
-    submitJob(BASE_FILE);
-    assertThat(takeTasks(1)).hasSize(4);
-    sendHeartbeat(workers.getFirst(), ClassUsage.NONE);
-    scheduler.handleTick();
-    assertThat(takeTasks(1)).hasSize(2).allMatch(task -> task.worker() == workers.getFirst());
-  }
-
-  @Test
-  void thePendingTasksOfASuspectWaitForTheirBusyReplica() {
-    addWorker();
-    reportBuckets(workers.get(2), Set.of(4, 5), 1, 2, 4, 5);
-    suspectFirstWorker();
-    submitJob(BASE_FILE);
-    List<StartedTask> readers = takeTasks(1);
-    runTicksWithoutFirstWorker(2);
-    readers.forEach(this::finishTask);
-    assertThat(takeTasks(1)).hasSize(2).allMatch(task -> task.worker() == workers.get(2));
-  }
-
-  @Test
-  void aScanRestartsOnlyOnceForConsecutiveLosses() {
-    reportPartitions(workers.get(0), 4);
-    reportPartitions(workers.get(1), 0);
-    addWorker(3);
-    addWorker(5);
-    // The worker of the scan gets no further task of a lost bucket.
-    scheduler.setPlacementMap(Placements.createMap(List.of(workers.get(1).identity)));
-    submitJob(BASE_FILE);
-    finishTask(takeTasks(1).getFirst());
-    scheduler.onWorkerLost(workers.get(4).identity);
-    assertThat(takeOnlyTask(0).listShuffledBuckets()).containsOnly(Set.of(5));
-    scheduler.onWorkerLost(workers.get(3).identity);
-    finishTask(takeOnlyTask(0), null);
-    takeTasks(1).forEach(this::finishTask);
-    scheduler.onWorkerLost(workers.get(1).identity);
-    assertThat(takeOnlyTask(1).listShuffledBuckets()).containsOnly(Set.of(0, 1, 2, 3, 5));
-  }
-
-  @Test
-  void theFirstScanForLostBucketsIsNoRecomputation() {
-    RunningJob job = submitJob(BASE_FILE);
-    takeTasks(1).subList(0, 4).forEach(this::finishTask);
-    scheduler.onWorkerLost(workers.get(2).identity);
-    finishTask(takeOnlyTask(0));
-    assertThat(job.getCounters().recomputedTaskCount()).isZero();
-  }
-
-  @Test
-  void aMissingPartDoesNotRestartTheScanOfAnother() {
+  void missingPartDoesNotRestartTheScanOfAnother() {
     submitJob(BASE_FILE, OTHER_FILE);
     List<StartedTask> readers = takeTasks(1);
-    reportMiss(readers.get(0), "base");
+    reportMiss(readers.get(0), "base", 0);
     assertThat(takeOnlyTask(0).assignment().splits().get(0)).containsExactly(BASE_FILE);
-    reportMiss(readers.get(1), "other");
+
+    reportMiss(readers.get(1), "other", 1);
     StartedTask scan = takeOnlyTask(0);
     assertThat(scan.assignment().splits().get(0)).containsExactly(OTHER_FILE);
     assertThat(scan.listShuffledBuckets()).allMatch(buckets -> buckets.size() == PARTITION_COUNT);
   }
 
   @Test
-  void aTaskThatCannotReadAShuffleRestartsOnItsHolderOnce() {
-    submitJob(createSplit("appended"), BASE_FILE);
-    StartedTask scan = takeOnlyTask(0);
-    finishTask(scan);
-    List<StartedTask> readers = takeTasks(1);
-    readers.subList(1, PARTITION_COUNT).forEach(this::finishTask);
-    SegmentId segment = scan.assignment().attempt().getOutputSegmentId();
-
-    reportFailure(readers.getFirst(), FailureKind.LOST_INPUT, segment);
-    StartedTask retry = takeOnlyTask(1);
-    assertThat(retry.worker()).isSameAs(workers.getFirst());
-    reportFailure(retry, FailureKind.LOST_INPUT, segment);
-    assertThat(takeOnlyTask(1).worker()).isNotSameAs(workers.getFirst());
-  }
-
-  @Test
-  void aFailedTaskWaitsForItsBusyReplica() {
-    reportBuckets(workers.get(2), Set.of(4), 1, 2, 4);
+  void partThatLeftTheLogIsShuffled() {
     submitJob(BASE_FILE);
-    List<StartedTask> readers = takeTasks(1);
-    readers.subList(1, 4).forEach(this::finishTask);
-    reportFailure(readers.getFirst(), FailureKind.WORKER_ERROR, null);
-    finishTask(readers.getLast());
-    assertThat(takeOnlyTask(1).worker()).isSameAs(workers.get(2));
-  }
-
-  @Test
-  void aFailedTaskLeavesAReplicaThatDrains() {
-    addWorker();
-    reportBuckets(workers.get(2), Set.of(4), 1, 2, 4);
-    submitJob(BASE_FILE);
-    reportFailure(takeTasks(1).getFirst(), FailureKind.WORKER_ERROR, null);
-    scheduler.onWorkerDraining(workers.get(2).identity);
-    assertThat(takeOnlyTask(1).worker()).isSameAs(workers.get(3));
-  }
-
-  @Test
-  void oneScanSuppliesAllBucketsOfASuspect() {
-    submitJob(BASE_FILE);
-    takeTasks(1).subList(2, PARTITION_COUNT).forEach(this::finishTask);
-    runTicksWithoutFirstWorker(5);
-    StartedTask scan = takeOnlyTask(0);
-    assertThat(scan.listShuffledBuckets()).containsOnly(Set.of(4, 5));
-    finishTask(scan);
-    assertThat(takeTasks(1)).hasSize(2).noneMatch(task -> task.worker() == workers.getFirst());
+    StartedTask reader = takeTasks(1).getFirst();
+    scheduler.getCopyInventory().setParts(Map.of());
+    reportMiss(reader, "base", 0);
+    assertThat(takeOnlyTask(0).listShuffledBuckets()).allMatch(buckets -> buckets.size() == PARTITION_COUNT);
   }
 
   @Test
@@ -323,11 +238,11 @@ final class CopyInputsTest {
     JobSpec.LayoutStore store =
         (stageId, layout) -> CompletableFuture.completedFuture(layouts.put(stageId, layout));
     durability = new JobSpec.Durability(1, store, Map.of(), Map.of());
-    reportPartitions(workers.get(1), 0);
+    reportBuckets(1, 1);
     submitJob(BASE_FILE);
     StartedTask partialScan = takeOnlyTask(0);
     finishTask(partialScan);
-    assertThat(takeTasks(1)).hasSize(PARTITION_COUNT);
+    assertThat(takeTasks(1)).hasSize(WORKER_COUNT);
 
     TaskFinished report =
         new TaskFinished(
@@ -354,42 +269,8 @@ final class CopyInputsTest {
         .allMatch(start -> start.copyExchanges().isEmpty());
   }
 
-  private void sendHeartbeat(SimulatedWorker worker, ClassUsage usage) {
-    scheduler.handleReport(
-        worker.identity, new Heartbeat(0, 0, 0, 0, usage, 0, false, List.of(), List.of(), 0));
-  }
-
-  /** Requires four workers. */
-  private void slowDownFirstWorker() {
-    long elapsedNanos = 10_000_000_000L;
-    for (SimulatedWorker worker : workers) {
-      long cpuNanos = worker == workers.getFirst() ? elapsedNanos / 5 : elapsedNanos;
-      sendHeartbeat(
-          worker,
-          new ClassUsage(
-              Map.of(WorkloadClass.BATCH, cpuNanos),
-              elapsedNanos,
-              Map.of(),
-              Map.of(),
-              Map.of(),
-              Map.of()));
-    }
-    scheduler.handleTick();
-  }
-
-  /** Only a running query probes workers. */
-  private void suspectFirstWorker() {
-    RunningJob job = submitJob(BASE_FILE);
-    runTicksWithoutFirstWorker(4);
-    job.release();
-    workers.forEach(worker -> worker.inbox.clear());
-  }
-
-  private void runTicksWithoutFirstWorker(int tickCount) {
-    for (int tick = 0; tick < tickCount; tick++) {
-      workers.stream().skip(1).forEach(worker -> sendHeartbeat(worker, ClassUsage.NONE));
-      scheduler.handleTick();
-    }
+  private void loseWorker(int index) {
+    scheduler.onWorkerLost(workers.get(index).identity);
   }
 
   private static Split createSplit(String path) {
@@ -397,39 +278,15 @@ final class CopyInputsTest {
   }
 
   private static CopyPart createPart(String path) {
-    return new CopyPart(
-        path,
-        0,
-        List.of(),
-        List.of(),
-        null,
-        PARTITION_COUNT,
-        List.of(FileIds.computeId(((Split.File) createSplit(path)).file())),
-        Set.of(),
-        1000);
+    FileId file = FileIds.computeId(((Split.File) createSplit(path)).file());
+    return new CopyPart(path, 0, "parcels", List.of(), List.of(), null, PARTITION_COUNT, List.of(file), 1000);
   }
 
-  private void addWorker(Integer... partitions) {
-    SimulatedWorker worker =
-        new SimulatedWorker(new Simulation(0, Simulation.Faults.ONE_CRASH), workers.size(), 2);
-    workers.add(worker);
-    scheduler.onWorkerJoined(worker.identity);
-    reportPartitions(worker, partitions);
-  }
-
-  private void reportPartitions(SimulatedWorker worker, Integer... partitions) {
-    reportBuckets(worker, Set.of(), partitions);
-  }
-
-  private void reportBuckets(
-      SimulatedWorker worker, Set<Integer> replicaBuckets, Integer... partitions) {
-    Map<Integer, Long> rowCounts = Maps.toMap(List.of(partitions), _ -> 100L);
+  private void reportBuckets(int workerIndex, Integer... buckets) {
+    CopyReport.Holding holding = new CopyReport.Holding(List.of(buckets), 100);
     scheduler
         .getCopyInventory()
-        .applyReport(
-            worker.identity.connection(),
-            new CopyReport(
-                Map.of("base", rowCounts, "other", rowCounts), PARTS, replicaBuckets, 0));
+        .applyReport(workers.get(workerIndex).identity, new CopyReport(Map.of("base", holding, "other", holding), 0));
   }
 
   private RunningJob submitJob(Split... splits) {
@@ -512,11 +369,11 @@ final class CopyInputsTest {
     return tasks.getFirst();
   }
 
-  private void reportMiss(StartedTask task, String partId) {
+  private void reportMiss(StartedTask task, String partId, int bucket) {
     reportFailure(
         task,
         FailureKind.LOST_INPUT,
-        new SegmentId("query", CopyExchange.MISSING_SEGMENT_PREFIX + partId));
+        new SegmentId("query", new CopyExchange.MissingBucket(partId, bucket).formatSegmentName()));
   }
 
   private void reportFailure(StartedTask task, FailureKind kind, @Nullable SegmentId lostInput) {

@@ -94,13 +94,6 @@ public record WorkerConfig(
         CpuScheduler.DEFAULT_BATCH_SHARE);
   }
 
-  /**
-   * Has room for as many bytes of bucketed copies as the disk cache holds, and for their replicas.
-   */
-  public long getDerivedDataLimitBytes() {
-    return LongMath.saturatedMultiply(2, diskCacheBytes);
-  }
-
   @Override
   public String toString() {
     return "WorkerConfig[name=%s, address=%s, masters=%s, dataDirectory=%s, coreCount=%d, memoryBytes=%d]"

@@ -32,13 +32,11 @@ public final class DerivedDataService implements AutoCloseable {
 
   /** What one master has been sent. */
   private static final class ReportedState {
-    final Map<String, Map<Integer, Long>> bucketsByPartId = new HashMap<>();
     Set<String> entryIds = Set.of();
     long storeVersion = -1;
   }
 
   private final IoScheduler ioScheduler;
-  private final LocalBuckets buckets;
   private final CopyReaders readers;
   private final Connectors connectors;
   private final EntryStore store;
@@ -46,14 +44,12 @@ public final class DerivedDataService implements AutoCloseable {
   private final Map<Connection, ReportedState> statesByMaster = new HashMap<>();
   private CompletableFuture<?> cleanup = CompletableFuture.allOf();
 
-  public DerivedDataService(WorkerContext worker, CopyReaders readers, LocalBuckets buckets) {
-    this.buckets = buckets;
+  public DerivedDataService(WorkerContext worker, CopyReaders readers) {
     this.readers = readers;
     ioScheduler = worker.ioScheduler();
     store = readers.store;
     connectors = worker.connectors();
     builds = new BuildQueue(worker, store);
-    new BucketTransfers(worker, buckets).registerHandlers();
     worker.transport().registerHandler(DerivedMessage.class, this::handleMessage);
   }
 
@@ -109,7 +105,6 @@ public final class DerivedDataService implements AutoCloseable {
       if (state.storeVersion != version) {
         state.storeVersion = version;
         master.send(Lane.CONTROL, createEntryReport(state));
-        master.send(Lane.CONTROL, buckets.createReport(state.bucketsByPartId));
       }
     }
     if (cleanup.isDone() && !store.isEmpty()) {
@@ -137,7 +132,6 @@ public final class DerivedDataService implements AutoCloseable {
     ioScheduler.run(
         IoClass.BATCH,
         () -> {
-          buckets.evictFiles(locations);
           store.deleteEntries(entry ->
               entry instanceof StoredEntry.FileEntry stored
                   ? isDeleted.test(stored.getSpec().source().path())

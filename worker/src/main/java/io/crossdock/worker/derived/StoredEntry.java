@@ -1,6 +1,5 @@
 package io.crossdock.worker.derived;
 
-import io.crossdock.connectors.bucket.BucketFile;
 import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.protocol.derived.EntrySpec;
 import java.io.IOException;
@@ -47,33 +46,4 @@ sealed interface StoredEntry {
     }
   }
 
-  /** One bucket of a copy. All entries share {@code replicaBuckets}, which can change. */
-  record BucketEntry(BucketFile file, Set<Integer> replicaBuckets) implements StoredEntry {
-    /** Between the measured ratios in journal/derived-data.md. */
-    static final double GAIN_RATIO = 0.25;
-
-    static String formatId(String partId, int bucket) {
-      return partId + "/" + bucket;
-    }
-
-    @Override
-    public String getId() {
-      return formatId(file.getPart().id(), file.getBucket());
-    }
-
-    @Override
-    public long getSizeBytes() {
-      return file.getSizeBytes();
-    }
-
-    @Override
-    public double getGainRatio() {
-      return replicaBuckets.contains(file.getBucket()) ? 0 : GAIN_RATIO;
-    }
-
-    @Override
-    public void deleteFile() throws IOException {
-      file.deleteFile();
-    }
-  }
 }

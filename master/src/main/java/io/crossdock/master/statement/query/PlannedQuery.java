@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import java.util.function.Supplier;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
@@ -146,19 +147,17 @@ public record PlannedQuery(
             (int) workers.stream().map(worker -> worker.address().host()).distinct().count(),
             disabledRewrites);
     ScanPlanner scanPlanner = scope.getScanPlanner();
-    Optimizer optimizer = new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
+    Supplier<Optimizer> optimizer = () -> new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
     if (!FeatureFlag.BUCKETED_COPIES.isEnabled()) {
-      return optimizer.optimize(root);
+      return optimizer.get().optimize(root);
     }
-    CopyRequests copies =
-        new CopyRequests(
-            scope.services().derivedCatalog(),
-            scope.getEvaluationContext(),
-            scope.settings().getSizeEstimateFactor());
-    DistributedPlan plan = optimizer.optimize(root, copies);
-    if (isExecuted) {
-      copies.publishDemands();
-    }
-    return plan;
+    CopyRequests copies = createCopyRequests(scope);
+    DistributedPlan plan = optimizer.get().optimize(root, copies);
+    return isExecuted && copies.publishDemands() ? optimizer.get().optimize(root, createCopyRequests(scope)) : plan;
+  }
+
+  private static CopyRequests createCopyRequests(StatementScope scope) {
+    return new CopyRequests(
+        scope.services().derivedCatalog(), scope.getEvaluationContext(), scope.settings().getSizeEstimateFactor());
   }
 }

@@ -46,9 +46,6 @@ public final class CostModel {
   /** Every core reads a bucket of a copy, and a smaller one does not pay a driver's overhead. */
   private static final double MIN_BUCKET_ROW_COUNT = 20_000;
 
-  /** The rows that a copy does not cover are shuffled to all partitions. */
-  private static final int MAX_CACHE_PARTITION_COUNT = 2048;
-
   /** A producer copies each row once for up to this many partitions, and otherwise twice. */
   private static final int SINGLE_PASS_PARTITION_COUNT = 64;
 
@@ -141,22 +138,6 @@ public final class CostModel {
     return shuffledRows.rowCount()
             >= Math.max(SINGLE_TASK_ROW_COUNT, MIN_BUCKET_ROW_COUNT * settings.coreCount())
         && getScanCost(scannedRowCount) < getShuffleCost(shuffledRows);
-  }
-
-  /**
-   * Like {@link #choosePartitionCount}, if an input has a copy. Reading a partition then needs no
-   * request, so it can be small enough for the CPU cache.
-   */
-  public int chooseCopyPartitionCount(double byteCount, int bucketCount) {
-    double minCount =
-        Math.max(
-            choosePartitionCount(byteCount),
-            Math.min(byteCount / CACHE_PARTITION_BYTES, MAX_CACHE_PARTITION_COUNT));
-    int factor = 1;
-    while (factor < CopyPart.PARTITIONS_PER_BUCKET && (double) factor * bucketCount < minCount) {
-      factor *= 2;
-    }
-    return factor * bucketCount;
   }
 
   private double getMaxCachePartitionCount() {

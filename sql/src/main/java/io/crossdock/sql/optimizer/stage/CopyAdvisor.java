@@ -15,7 +15,12 @@ public interface CopyAdvisor {
    * @param coveredShare those of them that are in a stored bucket
    * @param extraShare the rows of the parts' other files
    */
-  record Coverage(BucketedCopy copy, double scannedShare, double coveredShare, double extraShare) {}
+  record Coverage(BucketedCopy copy, double scannedShare, double coveredShare, double extraShare) {
+    /** Returns the fraction of the scanned rows that must be shuffled. */
+    public double getUncoveredFraction() {
+      return coveredShare >= scannedShare ? 0 : 1 - coveredShare / scannedShare;
+    }
+  }
 
   /**
    * Returns null if the table's files cannot be listed. All results for one statement have the same
@@ -25,6 +30,8 @@ public interface CopyAdvisor {
 
   /**
    * Records that the statement gains from a copy of {@code scan} that is bucketed by {@code keys}.
+   *
+   * @param shuffledBytes an estimate of its shuffle without any copy
    */
-  void recordDemand(PlanNode.TableScan scan, List<Column> keys);
+  void recordDemand(PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes);
 }

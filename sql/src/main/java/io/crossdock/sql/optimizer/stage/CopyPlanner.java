@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the shuffle of a fragment down to its scan if workers hold a bucketed copy of the scanned
- * files, which then replaces that shuffle. See journal/derived-data.md.
+ * files, which then replaces that shuffle. See journal/projections-on-shards.md.
  */
 final class CopyPlanner {
   /** A bucket cannot be split, and a key with more rows per value may have hot values. */
@@ -37,7 +37,7 @@ final class CopyPlanner {
 
   /** A scan that would gain from a complete copy. */
   private record Candidate(
-      TableScan scan, List<Column> keys, CopyAdvisor.Coverage coverage, double shuffleCost) {}
+      TableScan scan, List<Column> keys, CopyAdvisor.Coverage coverage, InputSize shuffledRows) {}
 
   private final @Nullable CopyAdvisor advisor;
   private final CardinalityEstimator estimator;
@@ -110,7 +110,7 @@ final class CopyPlanner {
   }
 
   private void recordDemand(Candidate candidate) {
-    requireNonNull(advisor).recordDemand(candidate.scan(), candidate.keys());
+    requireNonNull(advisor).recordDemand(candidate.scan(), candidate.keys(), candidate.coverage(), candidate.shuffledRows().rowCount() * candidate.shuffledRows().rowBytes());
   }
 
   private Fragment readCopy(Fragment input, Candidate candidate, double minCoverage) {
@@ -119,12 +119,12 @@ final class CopyPlanner {
     if (coverage.coveredShare() <= minCoverage * coverage.scannedShare()) {
       return input;
     }
-    double uncoveredFraction = Math.max(0, 1 - coverage.coveredShare() / coverage.scannedShare());
+    double uncoveredFraction = coverage.getUncoveredFraction();
     double cost =
         uncoveredFraction * costModel.getShuffleCost(estimator.getSize(scan))
             + costModel.getScanCost(
                 coverage.extraShare() * estimator.getSourceRowCount(scan.source()));
-    if (cost >= candidate.shuffleCost()) {
+    if (cost >= costModel.getShuffleCost(candidate.shuffledRows())) {
       return input;
     }
     Fragment reader =
@@ -139,7 +139,7 @@ final class CopyPlanner {
         replaceScan(input.root(), scan, Project.ofColumns(reader.root(), scan.outputs())));
   }
 
-  /** Assumes that the columns are independent. A copy whose buckets turn out uneven is not used. */
+  /** Assumes that the columns are independent. The build fails if a bucket turns out large. */
   boolean hasFewRowsPerValue(List<Column> keys) {
     List<ColumnEstimate> estimates =
         keys.stream().map(estimator::findTableEstimate).filter(Objects::nonNull).toList();
@@ -166,7 +166,7 @@ final class CopyPlanner {
       return null;
     }
     Candidate candidate =
-        new Candidate(scan, keys, coverage, costModel.getShuffleCost(shuffledRows));
+        new Candidate(scan, keys, coverage, shuffledRows);
     return prefersCopy(candidate, shuffledRows) ? candidate : null;
   }
 

@@ -98,7 +98,6 @@ final class StageList {
   List<Stage> buildStages() {
     int[] groupIds = new int[entries.size()];
     int[] groupPartitionCounts = new int[entries.size()];
-    double[] consumedBytes = new double[entries.size()];
     for (int id = 0; id < entries.size(); id++) {
       groupIds[id] = id;
       groupPartitionCounts[id] = 1;
@@ -113,7 +112,6 @@ final class StageList {
       double byteCount = inputIds.stream().mapToDouble(id -> entries.get(id).byteCount()).sum();
       int partitionCount = costModel.choosePartitionCount(byteCount);
       for (int id : inputIds) {
-        consumedBytes[id] = byteCount;
         int groupId = findGroup(groupIds, inputIds.getFirst());
         int otherGroupId = findGroup(groupIds, id);
         partitionCount = Math.max(partitionCount, groupPartitionCounts[otherGroupId]);
@@ -122,11 +120,7 @@ final class StageList {
       }
     }
     Map<Integer, Integer> copyPartitionCounts = new HashMap<>();
-    copiesByStageId.forEach((id, copy) ->
-        copyPartitionCounts.merge(
-            findGroup(groupIds, id),
-            costModel.chooseCopyPartitionCount(consumedBytes[id], copy.bucketCount()),
-            Math::max));
+    copiesByStageId.forEach((id, copy) -> copyPartitionCounts.put(findGroup(groupIds, id), copy.bucketCount()));
     copyPartitionCounts.forEach((groupId, count) -> groupPartitionCounts[groupId] = count);
     BitSet hashedGroups = new BitSet();
     for (int id = 0; id < entries.size(); id++) {

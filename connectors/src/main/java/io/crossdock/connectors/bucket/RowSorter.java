@@ -8,13 +8,14 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the rows of one partition by their run and an integer key, with a radix sort. The lowest
+ * Orders the rows of one bucket by their run and an integer key, with a radix sort. The lowest
  * bits of a key with a wide range are ignored, because no reader depends on the order. Not
  * thread-safe.
  */
-final class PartitionSorter {
+final class RowSorter {
+  static final int BYTES_PER_ROW = 2 * Long.BYTES + Integer.BYTES;
+
   private static final int RUN_BITS = BitPacker.getBitWidth(CopyPart.MAX_RUN_COUNT - 1);
-  private static final int MAX_KEY_BITS = Integer.SIZE - RUN_BITS;
   private static final int DIGIT_BITS = 11;
   private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
 
@@ -30,23 +31,24 @@ final class PartitionSorter {
   /** Returns the row indexes in order, valid until the next call. */
   int[] sortRows(int rowCount, int @Nullable [] runIndexes, @Nullable FlatVector key) {
     if (rows.length < rowCount) {
-      rows = new int[rowCount + rowCount / 4];
+      rows = new int[rowCount];
       entries = new long[rows.length];
       scratch = new long[rows.length];
     }
-    int keyBits = initializeEntries(rowCount, key);
+    int rowBits = BitPacker.getBitWidth(rowCount);
+    int keyBits = initializeEntries(rowCount, rowBits, key);
     Arrays.fill(runSizes, 0);
     runSizes[0] = runIndexes == null ? rowCount : 0;
     for (int row = 0; runIndexes != null && row < rowCount; row++) {
       int run = Math.min(runIndexes[row], CopyPart.MAX_RUN_COUNT - 1);
       runSizes[run]++;
-      entries[row] |= (long) run << (Integer.SIZE + keyBits);
+      entries[row] |= (long) run << (rowBits + keyBits);
     }
     for (int bit = 0; bit < keyBits + (runIndexes == null ? 0 : RUN_BITS); bit += DIGIT_BITS) {
-      sortByDigit(rowCount, Integer.SIZE + bit);
+      sortByDigit(rowCount, rowBits + bit);
     }
     for (int i = 0; i < rowCount; i++) {
-      rows[i] = (int) entries[i];
+      rows[i] = (int) (entries[i] & ((1L << rowBits) - 1));
     }
     return rows;
   }
@@ -57,7 +59,7 @@ final class PartitionSorter {
   }
 
   /** Returns the bit width of the keys in the entries. */
-  private int initializeEntries(int rowCount, @Nullable FlatVector key) {
+  private int initializeEntries(int rowCount, int rowBits, @Nullable FlatVector key) {
     if (key == null || rowCount == 0) {
       Arrays.setAll(entries, row -> row);
       return 0;
@@ -70,9 +72,9 @@ final class PartitionSorter {
       max = Math.max(max, keys[row]);
     }
     int bitWidth = BitPacker.getBitWidth(max - min);
-    int shift = Math.max(0, bitWidth - MAX_KEY_BITS);
+    int shift = Math.max(0, bitWidth - (Long.SIZE - RUN_BITS - rowBits));
     for (int row = 0; row < rowCount; row++) {
-      entries[row] = (((keys[row] - min) >>> shift) << Integer.SIZE) | row;
+      entries[row] = (((keys[row] - min) >>> shift) << rowBits) | row;
     }
     return bitWidth - shift;
   }

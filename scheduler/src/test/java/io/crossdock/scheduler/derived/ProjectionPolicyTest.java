@@ -1,0 +1,176 @@
+package io.crossdock.scheduler.derived;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import io.crossdock.plan.BucketedCopy;
+import java.util.stream.Collectors;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.vector.DataType;
+import io.crossdock.plan.table.DeletionVectorLocation;
+import java.time.Duration;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Set;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.table.TableColumn;
+import org.junit.jupiter.api.Test;
+import com.google.common.util.concurrent.Uninterruptibles;
+import static org.assertj.core.api.Assertions.assertThat;
+/** A table of 100 files of a million rows, on four buckets: a part has about four files. */
+final class ProjectionPolicyTest {
+  private static final int BUCKET_COUNT = 4;
+  private static final List<TableColumn> COLUMNS =
+      IntStream.range(0, 12).mapToObj(index -> TableColumn.of("c" + index, DataType.BIGINT)).toList();
+
+  private final ProjectionPolicy policy = new ProjectionPolicy("table", COLUMNS.subList(0, 1));
+  private final List<HeldPart> parts = new ArrayList<>();
+  private final List<Split> splits =
+      IntStream.range(0, 100).mapToObj(ProjectionPolicyTest::createSplit).collect(Collectors.toCollection(ArrayList::new));
+  private long limitBytes = Long.MAX_VALUE;
+  private long statementId;
+
+  @Test
+  void buildsOnlyFilesThatTwoStatementsRequest() {
+    assertThat(runScan(0, 20, 0, 1)).isEmpty();
+    statementId--;
+    assertThat(runScan(0, 20, 0, 1)).as("a second scan of the same statement").isEmpty();
+    assertThat(countFiles(runScan(10, 30, 0, 1))).isEqualTo(10);
+    assertThat(runScan(10, 20, 0, 1)).isEmpty();
+  }
+
+  @Test
+  void buildsAllFilesOfMostlyScannedTableIfTheyFit() {
+    limitBytes = 1 << 20;
+    runScan(0, 90, 0, 1);
+    assertThat(runScan(5, 95, 0, 1)).isEmpty();
+    limitBytes = Long.MAX_VALUE;
+    List<BucketedCopy.Build> builds = runScan(5, 95, 0, 1);
+    assertThat(countFiles(builds)).isEqualTo(100);
+    assertThat(builds).allMatch(build -> build.part().rowCount() <= 5_000_000);
+  }
+
+  @Test
+  void addsColumnsOfOtherScansUpToTwiceTheWidth() {
+    runScan(0, 100, 0, 2);
+    statementId--;
+    runScan(0, 100, 0, 3, 4, 5, 6);
+    assertThat(runScan(0, 100, 0, 1))
+        .isNotEmpty()
+        .allMatch(build -> Set.copyOf(build.part().columns()).equals(Set.copyOf(COLUMNS.subList(0, 3))));
+    assertThat(runScan(0, 100, 0, 2)).isEmpty();
+  }
+
+  @Test
+  void buildsNewColumnOnlyAtItsSecondRequestAndThenSupersedesParts() {
+    runScan(0, 100, 0, 1);
+    CopyPart first = runScan(0, 100, 0, 1).getFirst().part();
+    assertThat(runScan(0, 100, 0, 2)).isEmpty();
+    assertThat(ProjectionPolicy.isSuperseded(first, parts)).isFalse();
+    assertThat(countFiles(runScan(0, 100, 0, 2))).isEqualTo(100);
+    assertThat(ProjectionPolicy.isSuperseded(first, parts)).isTrue();
+  }
+
+  @Test
+  void keepsNarrowPartsBesideWideOnesOfRecentFiles() {
+    runScan(0, 100, 0, 1);
+    List<BucketedCopy.Build> narrow = runScan(0, 100, 0, 1);
+    runScan(94, 100, 0, 4, 5, 6, 7, 8);
+    assertThat(countFiles(runScan(94, 100, 0, 4, 5, 6, 7, 8))).isEqualTo(6);
+    assertThat(runScan(0, 100, 0, 1)).isEmpty();
+    assertThat(narrow.subList(0, 18)).noneMatch(build -> ProjectionPolicy.isSuperseded(build.part(), parts));
+  }
+
+  @Test
+  void rebuildsOnlyThePartOfChangedFile() {
+    runScan(0, 100, 0, 1);
+    CopyPart first = runScan(0, 100, 0, 1).getFirst().part();
+    splits.set(0, new Split.File(FileSplit.ofFile("file-0", 1, 999_999, new DeletionVectorLocation("deletes", 4, 40, 1))));
+    assertThat(new SnapshotFiles(splits).hasFilesOf(first)).isFalse();
+    assertThat(countFiles(runScan(0, 100, 0, 1))).isEqualTo(first.files().size());
+  }
+
+  @Test
+  void buildsAppendedFilesInBatches() {
+    runScan(0, 100, 0, 1);
+    runScan(0, 100, 0, 1);
+    int buildCount = 0;
+    for (int file = 100; file < 130; file++) {
+      splits.add(createSplit(file));
+      buildCount += runScan(0, splits.size(), 0, 1).size();
+    }
+    assertThat(buildCount).isBetween(5, 10);
+  }
+
+  @Test
+  void rebuildsOnlyBucketsWithoutReplica() {
+    runScan(0, 4, 0, 1);
+    CopyPart part = runScan(0, 4, 0, 1).getFirst().part();
+    parts.set(0, new HeldPart(part, BitSet.valueOf(new long[] {0b0001}), BitSet.valueOf(new long[] {0b0101}), 0));
+    assertThat(runScan(0, 4, 0, 1))
+        .singleElement()
+        .satisfies(build -> {
+          assertThat(build.part()).isEqualTo(part);
+          assertThat(build.buckets().streamShards()).containsExactly(1, 3);
+        });
+  }
+
+  @Test
+  void keepsBucketCountUntilClusterHasGrownEightfold() {
+    runScan(0, 4, 0, 1);
+    runScan(0, 4, 0, 1);
+    assertThat(ProjectionPolicy.chooseBucketCount(parts, 8 * BUCKET_COUNT)).isEqualTo(BUCKET_COUNT);
+    assertThat(ProjectionPolicy.chooseBucketCount(parts, 16 * BUCKET_COUNT)).isEqualTo(16 * BUCKET_COUNT);
+  }
+
+  @Test
+  void statementWaitsOnceTheShufflesBesideTheBuildsWouldMatter() {
+    runScan(0, 100, 0, 1);
+    BuildSeries series = new BuildSeries(runScan(0, 100, 0, 1));
+    double tenthBytes = 10_000_000 * ProjectionPolicy.estimateRowBytes(COLUMNS.subList(0, 2));
+    assertThat(series.addStatement(tenthBytes)).isFalse();
+    assertThat(series.addStatement(tenthBytes)).isFalse();
+    assertThat(series.addStatement(tenthBytes)).isTrue();
+    assertThat(series.addStatement(0)).isFalse();
+  }
+
+  @Test
+  void overwrittenFileDoesNotHaveTheIdOfItsListing() {
+    Split listed = new Split.File(new FileSplit("added", 1, -1, 0, 1, 1, null, null));
+    Split overwritten = new Split.File(new FileSplit("added", 1, -2, 0, 1, 1, null, null));
+    SnapshotFiles snapshot = new SnapshotFiles(List.of(listed));
+    assertThat(snapshot.findFile(listed)).isNotNull();
+    assertThat(snapshot.findFile(overwritten)).isNull();
+  }
+
+  private static Split createSplit(int index) {
+    return new Split.File(FileSplit.ofFile("file-" + index, 1, 1_000_000, null));
+  }
+
+  private static int countFiles(List<BucketedCopy.Build> builds) {
+    return builds.stream().mapToInt(build -> build.part().files().size()).sum();
+  }
+
+  /** Records the scan of a new statement, and completes the builds that it starts. */
+  private List<BucketedCopy.Build> runScan(int firstFile, int endFile, int... columnIndexes) {
+    SnapshotFiles snapshot = new SnapshotFiles(splits);
+    ProjectionPolicy.Scan scan =
+        ProjectionPolicy.Scan.of(
+            statementId++,
+            Arrays.stream(columnIndexes).mapToObj(COLUMNS::get).collect(Collectors.toSet()),
+            snapshot.listFiles(splits.subList(firstFile, endFile)),
+            List.of(),
+            snapshot);
+    policy.recordScan(scan, COLUMNS);
+    // The creation time of a part decides between equal ones.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+    List<BucketedCopy.Build> builds =
+        policy.chooseBuilds(scan, snapshot, parts, new ProjectionPolicy.Capacity(BUCKET_COUNT, _ -> true, 1, 4L << 30, limitBytes, 1));
+    BitSet allBuckets = new BitSet();
+    allBuckets.set(0, BUCKET_COUNT);
+    builds.forEach(build -> parts.add(new HeldPart(build.part(), allBuckets, allBuckets, 0)));
+    return builds;
+  }
+}
