@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.scheduler.derived.ProjectionRow;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -57,6 +56,7 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.derived.DerivedCatalog;
+import io.crossdock.scheduler.derived.ProjectionRow;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.scheduler.membership.DeletionBroadcaster;
@@ -301,7 +301,8 @@ public final class MasterServer implements AutoCloseable {
         new SystemTable<>(
             "job_runs", DurableJobManager.RunRow.class, false, durableJobs::listRuns));
     systemCatalog.addTable(
-        new SystemTable<>("projections", ProjectionRow.class, true, derivedCatalog::listProjections));
+        new SystemTable<>(
+            "projections", ProjectionRow.class, true, derivedCatalog::listProjections));
     systemCatalog.addTable(
         new SystemTable<>("stages", StageSummary.class, true, scheduler::listStages));
     systemCatalog.addTable(

@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import java.util.stream.Stream;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
@@ -23,9 +22,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,7 +46,8 @@ final class DerivedDataTest {
   private static final String AGGREGATE_COUNTER = "aggregate_cache_hit_count";
   private static final String JOIN =
       "SELECT count(*), count(s.id), count(p.id), sum(s.amount * p.weight), max(p.owner), max(CAST(p.due AS text)) FROM scans s FULL JOIN parcels p ON s.id = p.id";
-  private static final String GROUPED_TAGS = "SELECT max(total) FROM (SELECT sum(weight) AS total FROM parcels GROUP BY tag) t";
+  private static final String GROUPED_TAGS =
+      "SELECT max(total) FROM (SELECT sum(weight) AS total FROM parcels GROUP BY tag) t";
   private static final String LOOKUP =
       "SELECT * FROM parcels WHERE owner = 'owner-4242' ORDER BY id, weight";
   private static final String FREQUENT_FILTER =
@@ -224,11 +223,14 @@ final class DerivedDataTest {
   }
 
   private boolean scansNoRow() {
-    return runSql(derived, "EXPLAIN ANALYZE " + GROUPED_TAGS).stream().noneMatch(line -> line.matches(".*Scan .*rows=.*"));
+    return runSql(derived, "EXPLAIN ANALYZE " + GROUPED_TAGS).stream()
+        .noneMatch(line -> line.matches(".*Scan .*rows=.*"));
   }
 
   private boolean hasReplicaOfEachBucket() {
-    return runSql(reference, "SELECT bool_and(replicated_bucket_count = bucket_count) FROM system.projections")
+    return runSql(
+            reference,
+            "SELECT bool_and(replicated_bucket_count = bucket_count) FROM system.projections")
         .getFirst()
         .startsWith("t");
   }
@@ -238,7 +240,10 @@ final class DerivedDataTest {
     compareResults(GROUPED_TAGS);
     assertThat(runSql(reference, "SELECT count(*) FROM system.projections")).containsExactly("0");
     assertThat(scansNoRow()).isTrue();
-    assertThat(runSql(reference, "SELECT table_name || ': ' || key_names || ': ' || file_count FROM system.projections"))
+    assertThat(
+            runSql(
+                reference,
+                "SELECT table_name || ': ' || key_names || ': ' || file_count FROM system.projections"))
         .containsExactly("public.parcels: tag: 4");
     runSql(reference, "CREATE ROLE analyst LOGIN PASSWORD 'analyst-password'");
     assertSqlState(openDerivedSession("analyst"), "SELECT * FROM system.projections", "42501");
@@ -263,7 +268,8 @@ final class DerivedDataTest {
     }
     waitUntil(() -> {
       compareResults(GROUPED_TAGS);
-      return IntStream.rangeClosed(4, 7).noneMatch(index -> listEntryFiles(index).isEmpty()) && hasReplicaOfEachBucket();
+      return IntStream.rangeClosed(4, 7).noneMatch(index -> listEntryFiles(index).isEmpty())
+          && hasReplicaOfEachBucket();
     });
     assertThat(scansNoRow()).isTrue();
     assertThat(readCounter(BUILT_ROW_COUNTER)).isEqualTo(builtRowCount);
@@ -405,7 +411,10 @@ final class DerivedDataTest {
   }
 
   private List<Path> listEntryFiles() {
-    return IntStream.rangeClosed(1, 3).boxed().flatMap(index -> listEntryFiles(index).stream()).toList();
+    return IntStream.rangeClosed(1, 3)
+        .boxed()
+        .flatMap(index -> listEntryFiles(index).stream())
+        .toList();
   }
 
   private List<Path> listEntryFiles(int workerIndex) {

@@ -1,9 +1,10 @@
 package io.crossdock.plan;
 
+import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.plan.table.CopyPart;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.scan.ShardSet;
+
 /**
  * Lets the consumer of a stage take rows from the stored buckets of a projection. The stage is one
  * scan, and shuffles the other rows, so the plan is right if no worker has any part.

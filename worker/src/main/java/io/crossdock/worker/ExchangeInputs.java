@@ -1,9 +1,9 @@
 package io.crossdock.worker;
 
-import io.crossdock.connectors.bucket.BucketStore.BucketId;
 import io.crossdock.connectors.bucket.BucketLoader;
 import io.crossdock.connectors.bucket.BucketScanner;
 import io.crossdock.connectors.bucket.BucketStore;
+import io.crossdock.connectors.bucket.BucketStore.BucketId;
 import io.crossdock.connectors.bucket.BucketWriter;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentLostException;
@@ -16,15 +16,12 @@ import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
-import io.crossdock.plan.table.CopyPart;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.storage.Counter;
 import io.crossdock.worker.context.WorkerConfig;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +57,8 @@ final class ExchangeInputs {
       WorkerConfig config = task.worker.config();
       long maxMemoryBytes = config.memoryBytes() / config.coreCount() / BUILD_MEMORY_DIVISOR;
       return new Pipeline(
-          task.inputs.openRead(read, partitions), new BucketWriter(build, bucket, maxMemoryBytes, store, task.context));
+          task.inputs.openRead(read, partitions),
+          new BucketWriter(build, bucket, maxMemoryBytes, store, task.context));
     } else if (build != null) {
       // No producer has rows of this bucket.
       return task.inputs.openRead(read, partitions);
@@ -96,7 +94,8 @@ final class ExchangeInputs {
             _ ->
                 new BucketScanner(
                     exchange.getScan(),
-                    new BucketLoader(store, task.worker.connectors().getParquetConnector(), task.context),
+                    new BucketLoader(
+                        store, task.worker.connectors().getParquetConnector(), task.context),
                     task.context.getBufferBytes(MAX_READ_AHEAD_BYTES),
                     task.context));
     return scanner.openBuckets(
@@ -104,7 +103,9 @@ final class ExchangeInputs {
             .filter(part -> !part.shuffledBuckets().containsHash(bucket))
             .map(part ->
                 new BucketScanner.Bucket(
-                    new BucketId(part.partId(), bucket, exchange.getCopy().bucketCount()), part.columns(), part.runColumn()))
+                    new BucketId(part.partId(), bucket, exchange.getCopy().bucketCount()),
+                    part.columns(),
+                    part.runColumn()))
             .toList(),
         this::createMissException);
   }
@@ -112,7 +113,9 @@ final class ExchangeInputs {
   private SegmentLostException createMissException(BucketId id, Throwable cause) {
     MISS_COUNT.add(1);
     return new SegmentLostException(
-        new SegmentId(task.message.jobId(), new CopyExchange.MissingBucket(id.partId(), id.bucket()).formatSegmentName()),
+        new SegmentId(
+            task.message.jobId(),
+            new CopyExchange.MissingBucket(id.partId(), id.bucket()).formatSegmentName()),
         "no replica has supplied %s: %s".formatted(id.getLocation(), cause.getMessage()));
   }
 

@@ -31,8 +31,6 @@ import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
 import io.crossdock.protocol.derived.LiveParts;
-import io.crossdock.protocol.placement.ShardReport;
-import io.crossdock.protocol.placement.UpdateMap;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
@@ -153,7 +151,11 @@ public final class WorkerServer implements AutoCloseable {
             memoryPool,
             new SecretCipher(config.nodeSecret()),
             config.isColumnCacheEnabled());
-    buckets = new LocalBuckets(shardStore, config.diskCacheBytes() + config.diskCacheGrowthBytes(), connectors::evictFiles);
+    buckets =
+        new LocalBuckets(
+            shardStore,
+            config.diskCacheBytes() + config.diskCacheGrowthBytes(),
+            connectors::evictFiles);
     SegmentStore store =
         new SegmentStore(
             dataDirectory.getSegmentDirectory(),
@@ -188,7 +190,9 @@ public final class WorkerServer implements AutoCloseable {
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
-    shardReporter = new ShardReporter(dataDirectory.loadStoreId(), shardStore, () -> buckets.reportBuckets(listMasters()));
+    shardReporter =
+        new ShardReporter(
+            dataDirectory.loadStoreId(), shardStore, () -> buckets.reportBuckets(listMasters()));
     shardReporter.registerHandlers(context, peers);
     transport.registerHandler(LiveParts.class, (parts, _) -> buckets.applyLiveParts(parts));
     new DeletionReceiver(context, shardStore, derivedData, streams).registerHandlers();

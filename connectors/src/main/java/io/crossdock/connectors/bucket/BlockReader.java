@@ -1,29 +1,34 @@
 package io.crossdock.connectors.bucket;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.connectors.bucket.BucketPruner.PlannedBlock;
-import java.util.Arrays;
-import java.util.BitSet;
+import io.crossdock.execution.expression.ExpressionCompiler;
+import io.crossdock.execution.expression.RowFilter;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
-import io.crossdock.plan.EvaluationContext;
-import io.crossdock.plan.Expression;
-import io.crossdock.execution.expression.ExpressionCompiler;
-import io.crossdock.plan.Expressions;
 import io.crossdock.vector.FlatVector;
-import java.util.HashMap;
-import java.util.function.IntFunction;
 import io.crossdock.vector.IntVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.execution.expression.RowFilter;
-import io.crossdock.vector.RowSelector;
-import static java.util.Objects.requireNonNull;
-/** Decodes and filters the blocks of buckets for one table scan, with the same buffers. Not thread-safe. */
+
+/**
+ * Decodes and filters the blocks of buckets for one table scan, with the same buffers. Not
+ * thread-safe.
+ */
 final class BlockReader {
   /**
    * How a bucket stores the scan's columns.
@@ -76,7 +81,9 @@ final class BlockReader {
         conjunctIndexes,
         _ -> {
           Expression predicate =
-              requireNonNull(Expressions.combineConjuncts(conjunctIndexes.stream().mapToObj(conjuncts::get).toList()));
+              requireNonNull(
+                  Expressions.combineConjuncts(
+                      conjunctIndexes.stream().mapToObj(conjuncts::get).toList()));
           List<Column> inputs = List.copyOf(Expressions.findColumns(predicate));
           return new BlockFilter(
               new ExpressionCompiler(inputs, context).compileFilter(predicate),
@@ -89,14 +96,19 @@ final class BlockReader {
    *
    * @param extents the bytes of each scan column of {@link #findReadColumns}
    */
-  @Nullable RowBatch readBlock(Layout layout, BucketIndex.Group group, byte[][] extents, PlannedBlock block) {
+  @Nullable RowBatch readBlock(
+      Layout layout, BucketIndex.Group group, byte[][] extents, PlannedBlock block) {
     Arrays.fill(vectors, null);
     int blockRowCount = group.rowCounts()[block.index()];
-    IntFunction<ColumnVector> decoder = index -> decodeColumn(layout, group, extents[index], block.index(), index);
+    IntFunction<ColumnVector> decoder =
+        index -> decodeColumn(layout, group, extents[index], block.index(), index);
     int rowCount = blockRowCount;
     if (!block.conjuncts().isEmpty()) {
       BlockFilter filter = getFilter(block.conjuncts());
-      rowCount = filter.filter().selectRows(readColumns(filter.columnIndexes(), blockRowCount, decoder), selection);
+      rowCount =
+          filter
+              .filter()
+              .selectRows(readColumns(filter.columnIndexes(), blockRowCount, decoder), selection);
     }
     if (rowCount == 0) {
       return null;
@@ -105,7 +117,8 @@ final class BlockReader {
     return rowCount == blockRowCount ? batch : selector.selectRows(batch, selection, rowCount);
   }
 
-  private RowBatch readColumns(int[] columnIndexes, int rowCount, IntFunction<ColumnVector> decoder) {
+  private RowBatch readColumns(
+      int[] columnIndexes, int rowCount, IntFunction<ColumnVector> decoder) {
     ColumnVector[] batchColumns = new ColumnVector[columnIndexes.length];
     for (int i = 0; i < columnIndexes.length; i++) {
       ColumnVector decoded = vectors[columnIndexes[i]];
@@ -115,7 +128,8 @@ final class BlockReader {
     return RowBatch.of(rowCount, batchColumns);
   }
 
-  private ColumnVector decodeColumn(Layout layout, BucketIndex.Group group, byte[] bytes, int block, int index) {
+  private ColumnVector decodeColumn(
+      Layout layout, BucketIndex.Group group, byte[] bytes, int block, int index) {
     BucketIndex.Extent extent = group.extents().get(layout.storedIndexes()[index]);
     int rowCount = group.rowCounts()[block];
     boolean isRunColumn = index == layout.runColumnIndex();

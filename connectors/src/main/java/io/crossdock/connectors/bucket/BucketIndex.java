@@ -1,14 +1,15 @@
 package io.crossdock.connectors.bucket;
 
-import java.nio.ByteBuffer;
-import io.crossdock.vector.encoding.ByteSink;
-import java.util.zip.CRC32C;
-import java.util.List;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.encoding.ByteSink;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+
 /**
- * Describes the bytes of one bucket of a {@link CopyPart}. The bucket starts with the length and the
- * checksum of the encoded index, and the index. The extents follow, column by column.
+ * Describes the bytes of one bucket of a {@link CopyPart}. The bucket starts with the length and
+ * the checksum of the encoded index, and the index. The extents follow, column by column.
  *
  * @param runValues the bucket has the run column as indexes into these values
  */

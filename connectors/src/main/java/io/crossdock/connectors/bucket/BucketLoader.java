@@ -1,25 +1,26 @@
 package io.crossdock.connectors.bucket;
 
-import java.io.IOException;
-import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.connectors.bucket.BucketStore.BucketId;
-import java.util.ArrayList;
 import io.crossdock.connectors.cache.Blob;
-import java.nio.ByteBuffer;
-import io.crossdock.vector.encoding.ByteSink;
-import java.util.concurrent.CompletableFuture;
+import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.connectors.parquet.FileCache;
-import java.util.List;
-import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.connectors.parquet.ParquetConnector;
+import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.rpc.RecordCodec;
+import io.crossdock.vector.encoding.ByteSink;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Reads the indexes and extents of buckets for one task, through the worker's memory cache.
  * Thread-safe. No method blocks.
  *
- * <p>Two builds of a bucket have the same rows in different orders. The checksums keep a reader from
- * combining their bytes.
+ * <p>Two builds of a bucket have the same rows in different orders. The checksums keep a reader
+ * from combining their bytes.
  */
 public final class BucketLoader {
   /** Every bucket's first page has at least this many bytes. */
@@ -64,11 +65,16 @@ public final class BucketLoader {
             throw discardBucket(id);
           }
           int length = BucketIndex.PREAMBLE_BYTES + indexBytes;
-          return length <= first.length ? CompletableFuture.completedFuture(first) : readPrefix(id, length);
+          return length <= first.length
+              ? CompletableFuture.completedFuture(first)
+              : readPrefix(id, length);
         })
         .thenApply(bytes -> {
           OpenBucket bucket = decodeIndex(id, bytes);
-          cache.putValue(key, new OpenBucket(id, bucket.index(), bucket.dataOffset(), true), (long) HEAP_BYTES_PER_INDEX_BYTE * bucket.dataOffset());
+          cache.putValue(
+              key,
+              new OpenBucket(id, bucket.index(), bucket.dataOffset(), true),
+              (long) HEAP_BYTES_PER_INDEX_BYTE * bucket.dataOffset());
           return bucket;
         });
   }
@@ -76,7 +82,8 @@ public final class BucketLoader {
   private CompletableFuture<byte[]> readPrefix(BucketId id, int length) {
     byte[] bytes = new byte[length];
     return store
-        .readRanges(id, List.of(new RangeRead(0, length, bytes)), context.getIoClass(), context.getJobId())
+        .readRanges(
+            id, List.of(new RangeRead(0, length, bytes)), context.getIoClass(), context.getJobId())
         .thenApply(_ -> bytes);
   }
 
@@ -84,10 +91,13 @@ public final class BucketLoader {
     ByteBuffer preamble = ByteBuffer.wrap(bytes);
     int start = BucketIndex.PREAMBLE_BYTES;
     int length = preamble.getInt();
-    if (length <= 0 || length > bytes.length - start || preamble.getInt() != BucketIndex.computeChecksum(bytes, start, length)) {
+    if (length <= 0
+        || length > bytes.length - start
+        || preamble.getInt() != BucketIndex.computeChecksum(bytes, start, length)) {
       throw discardBucket(id);
     }
-    return new OpenBucket(id, RecordCodec.decode(bytes, start, length, BucketIndex.class), start + length, false);
+    return new OpenBucket(
+        id, RecordCodec.decode(bytes, start, length, BucketIndex.class), start + length, false);
   }
 
   /** Returns the bytes of each extent, in arrays that nobody may change. */
@@ -99,9 +109,14 @@ public final class BucketLoader {
     for (BucketIndex.Extent extent : extents) {
       ExtentKey key = new ExtentKey(file, extent.offset(), extent.checksum());
       FileCache.EncodedColumn cached = cache.findValue(key, FileCache.EncodedColumn.class);
-      arrays.add(cached == null ? new byte[extent.getLength() + ByteSink.PADDING_BYTES] : cached.bytes());
+      arrays.add(
+          cached == null ? new byte[extent.getLength() + ByteSink.PADDING_BYTES] : cached.bytes());
       if (cached == null) {
-        reads.add(new RangeRead((long) bucket.dataOffset() + extent.offset(), extent.getLength(), arrays.getLast()));
+        reads.add(
+            new RangeRead(
+                (long) bucket.dataOffset() + extent.offset(),
+                extent.getLength(),
+                arrays.getLast()));
         readKeys.add(key);
       }
     }
@@ -130,7 +145,8 @@ public final class BucketLoader {
       throw bucket.isCached() ? discardIndex(bucket.id()) : discardBucket(bucket.id());
     }
     if (cache.shouldAdmit(key, read.length(), minRequestCount)) {
-      cache.putValue(key, new FileCache.EncodedColumn(read.destination()), read.destination().length);
+      cache.putValue(
+          key, new FileCache.EncodedColumn(read.destination()), read.destination().length);
     }
   }
 

@@ -1,15 +1,16 @@
 package io.crossdock.connectors.bucket;
 
+import io.crossdock.parquet.format.ColumnBounds;
+import io.crossdock.parquet.pruning.StatisticsFilter;
+import io.crossdock.parquet.pruning.StatisticsFilter.Match;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.BitSet;
-import io.crossdock.plan.Column;
-import io.crossdock.parquet.format.ColumnBounds;
-import io.crossdock.plan.Expression;
 import java.util.List;
-import io.crossdock.parquet.pruning.StatisticsFilter.Match;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.parquet.pruning.StatisticsFilter;
+
 /** Selects the blocks of one bucket that can have rows of a scan, by their bounds. */
 final class BucketPruner {
   /** A block that may have matching rows, and the conjuncts that its bounds do not prove. */
@@ -27,7 +28,12 @@ final class BucketPruner {
    * @param storedIndexes for each of {@code columns}, the index of its extents
    * @param runColumnIndex an index into {@code columns}, or -1
    */
-  BucketPruner(List<Column> columns, List<Expression> conjuncts, int[] storedIndexes, int runColumnIndex, List<ScalarValue> runValues) {
+  BucketPruner(
+      List<Column> columns,
+      List<Expression> conjuncts,
+      int[] storedIndexes,
+      int runColumnIndex,
+      List<ScalarValue> runValues) {
     this.columns = columns;
     this.conjuncts = conjuncts;
     this.storedIndexes = storedIndexes;
@@ -61,7 +67,8 @@ final class BucketPruner {
 
   /** Tries each value that the run column can have in the block. */
   private Match evaluateConjunct(Expression conjunct, BucketIndex.Group group, int block) {
-    BucketIndex.Extent runs = runColumnIndex < 0 ? null : group.extents().get(storedIndexes[runColumnIndex]);
+    BucketIndex.Extent runs =
+        runColumnIndex < 0 ? null : group.extents().get(storedIndexes[runColumnIndex]);
     int firstRun = runs == null ? 0 : (int) runs.minima()[block];
     int lastRun = runs == null ? 0 : (int) runs.maxima()[block];
     Match match = evaluateConjunct(conjunct, group, block, firstRun);
@@ -87,6 +94,7 @@ final class BucketPruner {
     long max = extent.maxima()[block];
     return min > max
         ? ColumnBounds.UNKNOWN
-        : new ColumnBounds(new ScalarValue.LongValue(min), new ScalarValue.LongValue(max), false, true);
+        : new ColumnBounds(
+            new ScalarValue.LongValue(min), new ScalarValue.LongValue(max), false, true);
   }
 }

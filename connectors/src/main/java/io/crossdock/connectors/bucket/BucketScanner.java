@@ -1,29 +1,30 @@
 package io.crossdock.connectors.bucket;
 
 import io.crossdock.connectors.bucket.BucketLoader.OpenBucket;
-import io.crossdock.connectors.bucket.BucketStore.BucketId;
 import io.crossdock.connectors.bucket.BucketPruner.PlannedBlock;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.BitSet;
-import java.util.concurrent.CompletableFuture;
+import io.crossdock.connectors.bucket.BucketStore.BucketId;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.Counter;
 import io.crossdock.vector.FlatVector;
-import java.util.concurrent.Future;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.memory.MemoryReservation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import io.crossdock.vector.memory.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.execution.operator.OperatorContext;
-import io.crossdock.plan.PlanNode;
 import java.util.Queue;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.execution.operator.SourceOperator;
-import io.crossdock.plan.table.TableColumn;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
 /** Applies one table scan to stored buckets. One of its sources runs at a time. Not thread-safe. */
 public final class BucketScanner {
   private static final Counter READ_BYTES = Counter.forName("bucketed_copy_read_bytes");
@@ -37,11 +38,13 @@ public final class BucketScanner {
   private record PlannedGroup(BucketIndex.Group group, List<PlannedBlock> blocks, BitSet columns) {}
 
   /** Some groups of one bucket, and their extents, column by column. */
-  private record Load(OpenBucket bucket, BlockReader.Layout layout, List<PlannedGroup> groups, long sizeBytes) {}
+  private record Load(
+      OpenBucket bucket, BlockReader.Layout layout, List<PlannedGroup> groups, long sizeBytes) {}
 
   private record StartedLoad(Load load, CompletableFuture<List<byte[]>> extents) {}
 
-  private record LoadedBlock(BlockReader.Layout layout, BucketIndex.Group group, byte[][] extents, PlannedBlock block) {}
+  private record LoadedBlock(
+      BlockReader.Layout layout, BucketIndex.Group group, byte[][] extents, PlannedBlock block) {}
 
   private final List<TableColumn> sourceColumns;
   private final BucketLoader loader;
@@ -49,7 +52,8 @@ public final class BucketScanner {
   private final long readAheadBytes;
   private final OperatorContext context;
 
-  public BucketScanner(PlanNode.TableScan scan, BucketLoader loader, long readAheadBytes, OperatorContext context) {
+  public BucketScanner(
+      PlanNode.TableScan scan, BucketLoader loader, long readAheadBytes, OperatorContext context) {
     this.loader = loader;
     this.readAheadBytes = readAheadBytes;
     this.context = context;
@@ -62,7 +66,8 @@ public final class BucketScanner {
    *
    * @param missHandler returns the exception for a bucket that cannot be read
    */
-  public SourceOperator openBuckets(List<Bucket> buckets, BiFunction<BucketId, Throwable, RuntimeException> missHandler) {
+  public SourceOperator openBuckets(
+      List<Bucket> buckets, BiFunction<BucketId, Throwable, RuntimeException> missHandler) {
     return new BucketSource(buckets, missHandler);
   }
 
@@ -76,13 +81,21 @@ public final class BucketScanner {
         value.appendTo(runValues);
       }
     }
-    return new BlockReader.Layout(sourceColumns.stream().mapToInt(bucket.columns()::indexOf).toArray(), runColumnIndex, runValues);
+    return new BlockReader.Layout(
+        sourceColumns.stream().mapToInt(bucket.columns()::indexOf).toArray(),
+        runColumnIndex,
+        runValues);
   }
 
   private List<Load> planLoads(Bucket bucket, OpenBucket open) {
     BlockReader.Layout layout = createLayout(bucket, open.index());
     BucketPruner pruner =
-        new BucketPruner(reader.columns, reader.conjuncts, layout.storedIndexes(), layout.runColumnIndex(), open.index().runValues());
+        new BucketPruner(
+            reader.columns,
+            reader.conjuncts,
+            layout.storedIndexes(),
+            layout.runColumnIndex(),
+            open.index().runValues());
     List<Load> loads = new ArrayList<>();
     List<PlannedGroup> groups = new ArrayList<>();
     long sizeBytes = 0;
@@ -91,10 +104,14 @@ public final class BucketScanner {
       if (!blocks.isEmpty()) {
         BitSet columns = reader.findReadColumns(blocks);
         groups.add(new PlannedGroup(group, blocks, columns));
-        sizeBytes += columns.stream().mapToLong(i -> group.extents().get(layout.storedIndexes()[i]).getLength()).sum();
+        sizeBytes +=
+            columns.stream()
+                .mapToLong(i -> group.extents().get(layout.storedIndexes()[i]).getLength())
+                .sum();
       }
       if (!groups.isEmpty()
-          && (sizeBytes >= Math.min(LOAD_BYTES, readAheadBytes / 2) || group == open.index().groups().getLast())) {
+          && (sizeBytes >= Math.min(LOAD_BYTES, readAheadBytes / 2)
+              || group == open.index().groups().getLast())) {
         loads.add(new Load(open, layout, groups, sizeBytes));
         groups = new ArrayList<>();
         sizeBytes = 0;
@@ -117,7 +134,8 @@ public final class BucketScanner {
   private final class BucketSource implements SourceOperator {
     private final BiFunction<BucketId, Throwable, RuntimeException> missHandler;
     private final MemoryReservation reservation = context.createReservation();
-    private final Queue<Map.Entry<Bucket, CompletableFuture<OpenBucket>>> unplanned = new ArrayDeque<>();
+    private final Queue<Map.Entry<Bucket, CompletableFuture<OpenBucket>>> unplanned =
+        new ArrayDeque<>();
     private final Queue<Load> plannedLoads = new ArrayDeque<>();
     private final Queue<StartedLoad> startedLoads = new ArrayDeque<>();
     private final Queue<LoadedBlock> blocks = new ArrayDeque<>();
@@ -128,7 +146,8 @@ public final class BucketScanner {
     private long currentLoadBytes;
     private long readBytes;
 
-    BucketSource(List<Bucket> buckets, BiFunction<BucketId, Throwable, RuntimeException> missHandler) {
+    BucketSource(
+        List<Bucket> buckets, BiFunction<BucketId, Throwable, RuntimeException> missHandler) {
       this.missHandler = missHandler;
       buckets.forEach(bucket -> unplanned.add(Map.entry(bucket, loader.openBucket(bucket.id()))));
       startLoads();
@@ -139,11 +158,19 @@ public final class BucketScanner {
         Load load = plannedLoads.poll();
         if (load != null) {
           List<BucketIndex.Extent> extents = new ArrayList<>();
-          visitExtents(load, (column, group) ->
-              extents.add(load.groups().get(group).group().extents().get(load.layout().storedIndexes()[column])));
+          visitExtents(
+              load,
+              (column, group) ->
+                  extents.add(
+                      load.groups()
+                          .get(group)
+                          .group()
+                          .extents()
+                          .get(load.layout().storedIndexes()[column])));
           startedLoads.add(new StartedLoad(load, loader.loadExtents(load.bucket(), extents)));
           bufferedBytes += load.sizeBytes();
-        } else if (!unplanned.isEmpty() && unplanned.element().getValue().state() == Future.State.SUCCESS) {
+        } else if (!unplanned.isEmpty()
+            && unplanned.element().getValue().state() == Future.State.SUCCESS) {
           Map.Entry<Bucket, CompletableFuture<OpenBucket>> next = unplanned.remove();
           plannedLoads.addAll(planLoads(next.getKey(), next.getValue().resultNow()));
         } else {
@@ -159,7 +186,9 @@ public final class BucketScanner {
         takeLoad();
       }
       LoadedBlock next = blocks.poll();
-      return next == null ? null : reader.readBlock(next.layout(), next.group(), next.extents(), next.block());
+      return next == null
+          ? null
+          : reader.readBlock(next.layout(), next.group(), next.extents(), next.block());
     }
 
     private void takeLoad() {
@@ -196,17 +225,24 @@ public final class BucketScanner {
 
     @Override
     public @Nullable CompletableFuture<?> getBlockingFuture() {
-      if (!blocks.isEmpty() || (startedLoads.isEmpty() && (!plannedLoads.isEmpty() || unplanned.isEmpty()))) {
+      if (!blocks.isEmpty()
+          || (startedLoads.isEmpty() && (!plannedLoads.isEmpty() || unplanned.isEmpty()))) {
         return null;
       }
-      CompletableFuture<?> read = startedLoads.isEmpty() ? unplanned.element().getValue() : startedLoads.element().extents();
+      CompletableFuture<?> read =
+          startedLoads.isEmpty()
+              ? unplanned.element().getValue()
+              : startedLoads.element().extents();
       // The next poll reports a failure as a miss.
       return read.isDone() ? null : read.exceptionally(_ -> null);
     }
 
     @Override
     public boolean isFinished() {
-      return blocks.isEmpty() && startedLoads.isEmpty() && plannedLoads.isEmpty() && unplanned.isEmpty();
+      return blocks.isEmpty()
+          && startedLoads.isEmpty()
+          && plannedLoads.isEmpty()
+          && unplanned.isEmpty();
     }
 
     @Override

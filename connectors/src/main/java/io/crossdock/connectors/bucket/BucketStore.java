@@ -1,11 +1,15 @@
 package io.crossdock.connectors.bucket;
 
-import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.connectors.cache.Blob;
-import java.util.concurrent.CompletableFuture;
+import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.storage.IoClass;
 import java.util.List;
-/** The buckets of projections in the cluster, as one worker reaches them. Thread-safe. No method blocks. */
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The buckets of projections in the cluster, as one worker reaches them. Thread-safe. No method
+ * blocks.
+ */
 public interface BucketStore {
   /** Names one bucket of a {@link CopyPart}. */
   record BucketId(String partId, int bucket, int bucketCount) {
@@ -22,7 +26,8 @@ public interface BucketStore {
   CompletableFuture<?> storeBucket(BucketId id, byte[] bytes, IoClass ioClass);
 
   /** Reads from this worker or a replica. The future fails if none has the ranges. */
-  CompletableFuture<?> readRanges(BucketId id, List<RangeRead> reads, IoClass ioClass, String jobId);
+  CompletableFuture<?> readRanges(
+      BucketId id, List<RangeRead> reads, IoClass ioClass, String jobId);
 
   /** Deletes this worker's replica of a damaged bucket. */
   void discardBucket(BucketId id);

@@ -1,32 +1,35 @@
 package io.crossdock.connectors.bucket;
 
-import io.crossdock.connectors.bucket.BucketStore.BucketId;
-import java.util.ArrayList;
-import io.crossdock.plan.BucketedCopy;
-import io.crossdock.vector.encoding.ByteSink;
-import io.crossdock.vector.ColumnVector;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.storage.Counter;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.FlatVector;
-import java.util.concurrent.Future;
-import io.crossdock.vector.IntVector;
-import com.google.common.primitives.Ints;
-import io.crossdock.storage.IoClass;
-import java.util.List;
 import com.google.common.collect.Lists;
-import io.crossdock.vector.memory.MemoryReservation;
-import org.jspecify.annotations.Nullable;
+import com.google.common.primitives.Ints;
+import io.crossdock.connectors.bucket.BucketStore.BucketId;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.shuffle.RowPartitioner;
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.Counter;
+import io.crossdock.storage.IoClass;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
-import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.vector.SqlState;
-import io.crossdock.plan.table.TableColumn;
-/** Sorts, encodes and stores its input, which is all rows of one bucket. See {@link BucketIndex}. */
+import io.crossdock.vector.encoding.ByteSink;
+import io.crossdock.vector.memory.MemoryReservation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts, encodes and stores its input, which is all rows of one bucket. See {@link BucketIndex}.
+ */
 public final class BucketWriter implements Operator {
   private static final Counter ROW_COUNT = Counter.forName("bucketed_copy_written_row_count");
 
@@ -57,8 +60,16 @@ public final class BucketWriter implements Operator {
   private boolean hasAllInput;
   private @Nullable CompletableFuture<?> write;
 
-  /** Fails if the rows exceed the limit of {@code build} or {@code maxMemoryBytes}, as those of a hot key do. */
-  public BucketWriter(BucketedCopy.Build build, int bucket, long maxMemoryBytes, BucketStore store, OperatorContext context) {
+  /**
+   * Fails if the rows exceed the limit of {@code build} or {@code maxMemoryBytes}, as those of a
+   * hot key do.
+   */
+  public BucketWriter(
+      BucketedCopy.Build build,
+      int bucket,
+      long maxMemoryBytes,
+      BucketStore store,
+      OperatorContext context) {
     CopyPart part = build.part();
     id = new BucketId(part.id(), bucket, part.bucketCount());
     maxRowCount = build.maxBucketRowCount();
@@ -98,14 +109,17 @@ public final class BucketWriter implements Operator {
     if (rows.getRowCount() > maxRowCount || rows.getRetainedBytes() > maxMemoryBytes) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the rows of bucket %d exceed %d rows or %d bytes of memory".formatted(id.bucket(), maxRowCount, maxMemoryBytes));
+          "the rows of bucket %d exceed %d rows or %d bytes of memory"
+              .formatted(id.bucket(), maxRowCount, maxMemoryBytes));
     }
   }
 
   /** The encoded bytes are copied once before they are stored. */
   private void updateReservation() {
     reservation.forceResize(
-        rows.getRetainedBytes() + (long) RowSorter.BYTES_PER_ROW * rows.getRowCount() + 2L * extents.getBytes().length);
+        rows.getRetainedBytes()
+            + (long) RowSorter.BYTES_PER_ROW * rows.getRowCount()
+            + 2L * extents.getBytes().length);
   }
 
   @Override
@@ -123,7 +137,9 @@ public final class BucketWriter implements Operator {
       encodeNextExtent(sortedRows);
       updateReservation();
     } else {
-      write = store.storeBucket(id, new BucketIndex(runDictionary.values, groups).encodeBucket(extents), ioClass);
+      write =
+          store.storeBucket(
+              id, new BucketIndex(runDictionary.values, groups).encodeBucket(extents), ioClass);
       ROW_COUNT.add(rows.getRowCount());
     }
     return null;
@@ -138,11 +154,14 @@ public final class BucketWriter implements Operator {
             batch.rowCount(),
             runColumnIndex < 0 ? null : ((IntVector) rows.getColumn(runColumnIndex)).getValues(),
             sortKeyIndex < 0 ? null : rows.getColumn(sortKeyIndex));
-    int maxBlockRowCount = Math.clamp(RowBatch.MAX_BYTES / Math.max(1, batch.getMaxRowBytes()), 1, RowBatch.MAX_ROW_COUNT);
+    int maxBlockRowCount =
+        Math.clamp(
+            RowBatch.MAX_BYTES / Math.max(1, batch.getMaxRowBytes()), 1, RowBatch.MAX_ROW_COUNT);
     for (int run = 0, start = 0, end = 0; start < batch.rowCount(); run++) {
       end += sorter.getRunSize(run);
       List<Integer> blockSizes = new ArrayList<>();
-      while (start < end && (end == batch.rowCount() || batch.rowCount() >= RowBatch.MAX_ROW_COUNT / 2)) {
+      while (start < end
+          && (end == batch.rowCount() || batch.rowCount() >= RowBatch.MAX_ROW_COUNT / 2)) {
         int count = Math.ceilDiv(end - start, Math.ceilDiv(end - start, maxBlockRowCount));
         blockSizes.add(count);
         start += count;
@@ -172,7 +191,8 @@ public final class BucketWriter implements Operator {
       minima[block] = bounds.min();
       maxima[block] = bounds.max();
     }
-    int checksum = BucketIndex.computeChecksum(extents.getBytes(), offset, extents.getSize() - offset);
+    int checksum =
+        BucketIndex.computeChecksum(extents.getBytes(), offset, extents.getSize() - offset);
     group.extents().add(new BucketIndex.Extent(offset, checksum, chunkEnds, minima, maxima));
   }
 

@@ -15,7 +15,6 @@ import io.crossdock.vector.encoding.FixedLengthStrings;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes the chunks of a {@link ChunkEncoder} of the same type. Not thread-safe. */
 final class ChunkDecoder {
@@ -33,7 +32,9 @@ final class ChunkDecoder {
     output = FlatVector.create(type);
   }
 
-  /** Returns a vector that is valid until the next call. {@code min} is that of the chunk's bounds. */
+  /**
+   * Returns a vector that is valid until the next call. {@code min} is that of the chunk's bounds.
+   */
   ColumnVector decodeChunk(byte[] bytes, int offset, long min, int count) {
     output.reset(count);
     switch (ENCODINGS[bytes[offset]]) {

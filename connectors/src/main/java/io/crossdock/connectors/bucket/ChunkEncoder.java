@@ -15,7 +15,6 @@ import io.crossdock.vector.encoding.ColumnEncoder;
 import io.crossdock.vector.encoding.FixedLengthStrings;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 
 /**
  * Encodes the values of one column, a block at a time, in forms that decode at about a nanosecond

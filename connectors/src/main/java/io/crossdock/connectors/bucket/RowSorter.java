@@ -8,9 +8,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the rows of one bucket by their run and an integer key, with a radix sort. The lowest
- * bits of a key with a wide range are ignored, because no reader depends on the order. Not
- * thread-safe.
+ * Orders the rows of one bucket by their run and an integer key, with a radix sort. The lowest bits
+ * of a key with a wide range are ignored, because no reader depends on the order. Not thread-safe.
  */
 final class RowSorter {
   static final int BYTES_PER_ROW = 2 * Long.BYTES + Integer.BYTES;

@@ -40,7 +40,9 @@ public final class FileCache {
     }
   }
 
-  /** Values that a reader decodes itself. They are admitted and evicted like a {@link CachedColumn}. */
+  /**
+   * Values that a reader decodes itself. They are admitted and evicted like a {@link CachedColumn}.
+   */
   public record EncodedColumn(byte[] bytes) {}
 
   /** The rest stays available to the in-memory copies of shuffle segments. */
@@ -159,7 +161,8 @@ public final class FileCache {
 
   /** Counts a request for {@code key} and returns its value. */
   public synchronized <T> @Nullable T findValue(Object key, Class<T> type) {
-    int requestCount = type == CachedColumn.class || type == EncodedColumn.class ? countRequest(key) : 0;
+    int requestCount =
+        type == CachedColumn.class || type == EncodedColumn.class ? countRequest(key) : 0;
     Entry entry = entries.get(key);
     if (entry == null) {
       return null;

@@ -95,7 +95,8 @@ public final class ParquetConnector implements Connector {
       MorselSource morsels,
       List<RuntimeFilter> runtimeFilters,
       OperatorContext context) {
-    ScanOperator.Settings settings = new ScanOperator.Settings(getMinRequestCount(context), maxReadAheadBytes);
+    ScanOperator.Settings settings =
+        new ScanOperator.Settings(getMinRequestCount(context), maxReadAheadBytes);
     return new ScanOperator(
         scan,
         morsels,

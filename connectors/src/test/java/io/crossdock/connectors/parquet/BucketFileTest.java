@@ -1,51 +1,46 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.connectors.bucket.BucketStore.BucketId;
-import io.crossdock.connectors.cache.RangeRead;
-import io.crossdock.connectors.bucket.BucketLoader;
-import io.crossdock.plan.BucketedCopy;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import io.crossdock.storage.IoClass;
-import java.util.Map;
-import io.crossdock.plan.scan.ShardSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import io.crossdock.connectors.bucket.BucketLoader;
 import io.crossdock.connectors.bucket.BucketScanner;
 import io.crossdock.connectors.bucket.BucketStore;
+import io.crossdock.connectors.bucket.BucketStore.BucketId;
 import io.crossdock.connectors.bucket.BucketWriter;
+import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.execution.operator.BatchSource;
 import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.IoClass;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,7 +66,8 @@ final class BucketFileTest implements BucketStore {
       RandomTable table = RandomTable.create(random, types, rowCount);
       TableColumn runColumn =
           round == 0 ? null : table.columns().get(types.indexOf(DataType.BOOLEAN));
-      BucketScanner.Bucket file = writeBucket(table.columns(), runColumn, table.batches(), Long.MAX_VALUE);
+      BucketScanner.Bucket file =
+          writeBucket(table.columns(), runColumn, table.batches(), Long.MAX_VALUE);
       assertThat(scanBucket(file, createScan(table.columns())))
           .isEqualTo(HashMultiset.create(table.getRows()));
     }
@@ -104,7 +100,8 @@ final class BucketFileTest implements BucketStore {
                               type.equals(DataType.INTEGER) ? (int) value : value))
                       .toList())
               .toList();
-      BucketScanner.Bucket file = writeBucket(columns, null, createBatches(columns, rows), Long.MAX_VALUE);
+      BucketScanner.Bucket file =
+          writeBucket(columns, null, createBatches(columns, rows), Long.MAX_VALUE);
       assertThat(scanBucket(file, createScan(columns)).equals(HashMultiset.create(rows))).isTrue();
     }
   }
@@ -138,7 +135,8 @@ final class BucketFileTest implements BucketStore {
               HashMultiset.create(
                   rows.stream().filter(row -> row.getLast().equals(value)).toList()));
       if (status == 3) {
-        assertThat(fixture.getMetric("scan_read_bytes")).isLessThan(bytesById.get(file.id()).length / 4);
+        assertThat(fixture.getMetric("scan_read_bytes"))
+            .isLessThan(bytesById.get(file.id()).length / 4);
       }
     }
     assertThatThrownBy(() -> writeBucket(columns, null, createBatches(columns, rows), 1 << 20))
@@ -148,11 +146,15 @@ final class BucketFileTest implements BucketStore {
   @Test
   void damagedByteFailsTheScanAndDiscardsTheBucket() {
     RandomTable table = RandomTable.create(new Random(1), List.of(DataType.BIGINT), 1000);
-    int sizeBytes = bytesById.get(writeBucket(table.columns(), null, table.batches(), Long.MAX_VALUE).id()).length;
+    int sizeBytes =
+        bytesById.get(writeBucket(table.columns(), null, table.batches(), Long.MAX_VALUE).id())
+            .length;
     for (int offset : List.of(0, 3, 5, 20, sizeBytes / 2, sizeBytes - 1)) {
-      BucketScanner.Bucket bucket = writeBucket(table.columns(), null, table.batches(), Long.MAX_VALUE);
+      BucketScanner.Bucket bucket =
+          writeBucket(table.columns(), null, table.batches(), Long.MAX_VALUE);
       bytesById.get(bucket.id())[offset] ^= 0x10;
-      assertThatThrownBy(() -> scanBucket(bucket, createScan(table.columns()))).isInstanceOf(IllegalStateException.class);
+      assertThatThrownBy(() -> scanBucket(bucket, createScan(table.columns())))
+          .isInstanceOf(IllegalStateException.class);
       assertThat(discardedIds).contains(bucket.id());
     }
   }
@@ -161,7 +163,11 @@ final class BucketFileTest implements BucketStore {
   void cachedIndexIsNotAppliedToAnotherBuildOfItsBucket() {
     List<TableColumn> columns = List.of(TableColumn.of("code", DataType.TEXT));
     List<RowBatch> batches =
-        createBatches(columns, IntStream.range(0, 20_000).mapToObj(row -> List.of(ScalarValue.ofText("P" + row))).toList());
+        createBatches(
+            columns,
+            IntStream.range(0, 20_000)
+                .mapToObj(row -> List.of(ScalarValue.ofText("P" + row)))
+                .toList());
     PlanNode.TableScan scan = createScan(columns);
     BucketScanner.Bucket bucket = writeBucket(columns, null, batches, Long.MAX_VALUE);
     Multiset<List<ScalarValue>> rows = scanBucket(bucket, scan);
@@ -193,17 +199,32 @@ final class BucketFileTest implements BucketStore {
       List<RowBatch> batches,
       long maxMemoryBytes) {
     CopyPart part =
-        new CopyPart("part-" + bytesById.size(), 0, "table", columns.subList(0, 1), columns, runColumn, 1, List.of(), 0);
+        new CopyPart(
+            "part-" + bytesById.size(),
+            0,
+            "table",
+            columns.subList(0, 1),
+            columns,
+            runColumn,
+            1,
+            List.of(),
+            0);
     BucketedCopy.Build build = new BucketedCopy.Build(part, ShardSet.ALL, Long.MAX_VALUE);
-    assertThat(readRows(new Pipeline(new BatchSource(batches.iterator()), new BucketWriter(build, 0, maxMemoryBytes, this, fixture))))
+    assertThat(
+            readRows(
+                new Pipeline(
+                    new BatchSource(batches.iterator()),
+                    new BucketWriter(build, 0, maxMemoryBytes, this, fixture))))
         .isEmpty();
     return new BucketScanner.Bucket(new BucketId(part.id(), 0, 1), columns, runColumn);
   }
 
   /** The small read-ahead gives a large bucket several loads. */
-  private Multiset<List<ScalarValue>> scanBucket(BucketScanner.Bucket bucket, PlanNode.TableScan scan) {
+  private Multiset<List<ScalarValue>> scanBucket(
+      BucketScanner.Bucket bucket, PlanNode.TableScan scan) {
     return readRows(
-        new BucketScanner(scan, new BucketLoader(this, fixture.connector, fixture), 1 << 20, fixture)
+        new BucketScanner(
+                scan, new BucketLoader(this, fixture.connector, fixture), 1 << 20, fixture)
             .openBuckets(List.of(bucket), (_, cause) -> new IllegalStateException(cause)));
   }
 
@@ -219,12 +240,14 @@ final class BucketFileTest implements BucketStore {
   }
 
   @Override
-  public CompletableFuture<?> readRanges(BucketId id, List<RangeRead> reads, IoClass ioClass, String jobId) {
+  public CompletableFuture<?> readRanges(
+      BucketId id, List<RangeRead> reads, IoClass ioClass, String jobId) {
     byte[] bytes = bytesById.get(id);
     return CompletableFuture.runAsync(() ->
         reads.forEach(read -> {
           int start = (int) Math.min(read.offset(), bytes.length);
-          System.arraycopy(bytes, start, read.destination(), 0, Math.min(read.length(), bytes.length - start));
+          System.arraycopy(
+              bytes, start, read.destination(), 0, Math.min(read.length(), bytes.length - start));
         }));
   }
 

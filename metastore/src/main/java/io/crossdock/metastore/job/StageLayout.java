@@ -70,15 +70,29 @@ public record StageLayout(List<TaskInput> tasks, byte @Nullable [] compressedTas
       @Nullable ProducerSlice producerSlice,
       int driverCount,
       long inputBytes,
- int @Nullable [] partitions) {
+      int @Nullable [] partitions) {
     public TaskInput {
       driverCount = Math.max(1, driverCount);
     }
 
     /** Creates the input of a task that reads all of its partitions. */
-    public TaskInput(List<SplitReference> splits, int startPartition, int endPartition, @Nullable String preferredWorker,
-        @Nullable ProducerSlice producerSlice, int driverCount, long inputBytes) {
-      this(splits, startPartition, endPartition, preferredWorker, producerSlice, driverCount, inputBytes, null);
+    public TaskInput(
+        List<SplitReference> splits,
+        int startPartition,
+        int endPartition,
+        @Nullable String preferredWorker,
+        @Nullable ProducerSlice producerSlice,
+        int driverCount,
+        long inputBytes) {
+      this(
+          splits,
+          startPartition,
+          endPartition,
+          preferredWorker,
+          producerSlice,
+          driverCount,
+          inputBytes,
+          null);
     }
 
     /** Creates the input of a task with one driver. */

@@ -2,6 +2,7 @@ package io.crossdock.plan.table;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One part of a projection: some columns of all live rows of some data files, divided into buckets
  * by the hash that a shuffle on {@code keys} uses. Each bucket is one object on the replicas of a

@@ -1,9 +1,10 @@
 package io.crossdock.protocol.derived;
 
 import io.crossdock.plan.EvaluationContext;
-import java.util.List;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.TableColumn;
+import java.util.List;
+
 /**
  * Tells the leader that a statement gains from a projection of {@code scan}. A request, answered by
  * a {@link Reply}: at once, or when the parts that are worth waiting for have been built.

@@ -1,15 +1,14 @@
 package io.crossdock.protocol.derived;
 
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.scan.ShardSet;
-import io.crossdock.plan.table.TableColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.ShardSet;
+import io.crossdock.plan.table.TableColumn;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the rows of a stage with a {@link BucketedCopy} between its tasks and the stored buckets.
@@ -32,7 +31,9 @@ public record CopyExchange(Stage stage, List<PartTasks> parts, boolean hasShuffl
     public static @Nullable MissingBucket parseSegmentName(String name) {
       int separator = name.lastIndexOf(':');
       return name.startsWith(MISSING_SEGMENT_PREFIX)
-          ? new MissingBucket(name.substring(MISSING_SEGMENT_PREFIX.length(), separator), Integer.parseInt(name.substring(separator + 1)))
+          ? new MissingBucket(
+              name.substring(MISSING_SEGMENT_PREFIX.length(), separator),
+              Integer.parseInt(name.substring(separator + 1)))
           : null;
     }
   }
@@ -42,7 +43,12 @@ public record CopyExchange(Stage stage, List<PartTasks> parts, boolean hasShuffl
    * consumer of any other bucket reads it from a replica of its shard.
    */
   public record PartTasks(
-      String partId, List<TableColumn> columns, @Nullable TableColumn runColumn, int firstTask, int endTask, ShardSet shuffledBuckets) {}
+      String partId,
+      List<TableColumn> columns,
+      @Nullable TableColumn runColumn,
+      int firstTask,
+      int endTask,
+      ShardSet shuffledBuckets) {}
 
   public PlanNode.TableScan getScan() {
     return (PlanNode.TableScan) stage.root();

@@ -2,6 +2,7 @@ package io.crossdock.protocol.derived;
 
 import java.util.List;
 import java.util.Map;
+
 /**
  * The changes of a worker's buckets since its last report on this connection to a master. One-way.
  *

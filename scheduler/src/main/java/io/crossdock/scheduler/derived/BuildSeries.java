@@ -1,10 +1,11 @@
 package io.crossdock.scheduler.derived;
 
 import io.crossdock.plan.BucketedCopy;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.protocol.derived.CopyDemand;
 import io.crossdock.plan.table.CopyPart;
+import io.crossdock.protocol.derived.CopyDemand;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * The builds that one demand has started, and the statements that wait for them or shuffle beside
  * them. Thread-safe.
@@ -36,14 +37,17 @@ final class BuildSeries {
     CopyPart part = build.part();
     return part.rowCount()
         * ProjectionPolicy.estimateRowBytes(part.columns())
-        * Math.max(SCAN_SHARE, (double) build.buckets().streamShards().count() / part.bucketCount());
+        * Math.max(
+            SCAN_SHARE, (double) build.buckets().streamShards().count() / part.bucketCount());
   }
 
   synchronized void recordBuild(BucketedCopy.Build build) {
     remainingBytes -= estimateBytes(build);
   }
 
-  /** Returns whether a statement should wait instead of shuffling {@code byteCount} bytes itself. */
+  /**
+   * Returns whether a statement should wait instead of shuffling {@code byteCount} bytes itself.
+   */
   synchronized boolean addStatement(double byteCount) {
     if (byteCount > 0 && shuffledBytes + byteCount >= MIN_WAITING_SHARE * remainingBytes) {
       return true;

@@ -1,35 +1,36 @@
 package io.crossdock.scheduler.derived;
 
-import java.util.ArrayList;
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.BucketedCopy;
-import io.crossdock.vector.CancellationCheck;
 import io.crossdock.plan.Column;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.sql.optimizer.stage.CopyAdvisor;
-import io.crossdock.protocol.derived.CopyDemand;
-import java.time.Duration;
 import io.crossdock.plan.EvaluationContext;
-import java.util.concurrent.ExecutionException;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.protocol.derived.CopyDemand;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import io.crossdock.vector.CancellationCheck;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.vector.QueryException;
-import io.crossdock.plan.scan.ScanInput;
 import java.util.Set;
-import io.crossdock.plan.Split;
-import io.crossdock.vector.SqlState;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import io.crossdock.plan.table.TableColumn;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
-import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Finds and requests the projections of one statement. Not thread-safe. */
 public final class CopyRequests implements CopyAdvisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyRequests.class);
@@ -50,7 +51,8 @@ public final class CopyRequests implements CopyAdvisor {
     parts = Suppliers.memoize(catalog.scheduler.getCopyInventory()::listParts);
     bucketCount =
         Suppliers.memoize(() ->
-            ProjectionPolicy.chooseBucketCount(parts.get(), catalog.scheduler.getPlacementMap().getShardCount()));
+            ProjectionPolicy.chooseBucketCount(
+                parts.get(), catalog.scheduler.getPlacementMap().getShardCount()));
   }
 
   @Override
@@ -59,7 +61,8 @@ public final class CopyRequests implements CopyAdvisor {
     List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
     List<HeldPart> candidates =
         parts.get().stream()
-            .filter(held -> held.part().keys().equals(sourceKeys) && held.part().columns().containsAll(columns))
+            .filter(held ->
+                held.part().keys().equals(sourceKeys) && held.part().columns().containsAll(columns))
             .toList();
     ScanInput input = catalog.tables.planInput(scan);
     if (candidates.isEmpty()) {
@@ -75,7 +78,8 @@ public final class CopyRequests implements CopyAdvisor {
     try {
       snapshot = catalog.getSnapshotFiles(scan.source(), splits);
     } catch (RuntimeException failure) {
-      if (failure instanceof QueryException error && error.getSqlState() == SqlState.QUERY_CANCELED) {
+      if (failure instanceof QueryException error
+          && error.getSqlState() == SqlState.QUERY_CANCELED) {
         throw failure;
       }
       // The failure concerns a file or manifest that the scan does not read.
@@ -83,7 +87,8 @@ public final class CopyRequests implements CopyAdvisor {
       return null;
     }
     Set<FileId> scannedFiles = snapshot.listFiles(splits);
-    List<HeldPart> selected = snapshot.selectParts(candidates, bucketCount.get(), columns, scannedFiles);
+    List<HeldPart> selected =
+        snapshot.selectParts(candidates, bucketCount.get(), columns, scannedFiles);
     double coveredRowCount = 0;
     double extraRowCount = 0;
     for (HeldPart held : selected) {
@@ -93,19 +98,26 @@ public final class CopyRequests implements CopyAdvisor {
     }
     double tableRowCount = (double) Math.max(1, snapshot.rowCount);
     return new Coverage(
-        new BucketedCopy(bucketCount.get(), selected.stream().map(held -> held.part().id()).toList(), null),
+        new BucketedCopy(
+            bucketCount.get(), selected.stream().map(held -> held.part().id()).toList(), null),
         snapshot.countRows(scannedFiles) / tableRowCount,
         coveredRowCount / tableRowCount,
         extraRowCount / tableRowCount);
   }
 
   @Override
-  public void recordDemand(PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes) {
+  public void recordDemand(
+      PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes) {
     demands.put(
         List.of(scan.scanId(), keys),
         new CopyDemand(
-            statementId, scan, getSourceColumns(scan, keys), coverage.copy().partIds(),
-            shuffledBytes * coverage.getUncoveredFraction(), context, sizeFactor));
+            statementId,
+            scan,
+            getSourceColumns(scan, keys),
+            coverage.copy().partIds(),
+            shuffledBytes * coverage.getUncoveredFraction(),
+            context,
+            sizeFactor));
   }
 
   /**

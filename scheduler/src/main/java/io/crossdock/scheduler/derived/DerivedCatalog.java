@@ -1,11 +1,10 @@
 package io.crossdock.scheduler.derived;
 
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.metadata.MetadataLog;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.metadata.MetadataLog;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
@@ -20,6 +19,7 @@ import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** What one master knows of the workers' derived data and of the demand for it. Thread-safe. */
@@ -71,7 +71,8 @@ public final class DerivedCatalog implements AutoCloseable {
                 .findWorker(origin.getConnection())
                 .ifPresent(worker -> scheduler.getCopyInventory().applyReport(worker, report)));
     transport.registerHandler(
-        CopyDemand.class, (demand, origin) -> builder.handleDemand(demand).thenAccept(origin::reply));
+        CopyDemand.class,
+        (demand, origin) -> builder.handleDemand(demand).thenAccept(origin::reply));
   }
 
   /** Requires that the local log is current. */

@@ -1,34 +1,35 @@
 package io.crossdock.scheduler.derived;
 
-import java.util.ArrayList;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
-import java.util.concurrent.ConcurrentHashMap;
-import io.crossdock.scheduler.stage.CopyInventory;
-import io.crossdock.plan.table.CopyPart;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
 import io.crossdock.metadata.Keyspace;
-import io.crossdock.rpc.Lane;
-import java.util.List;
-import io.crossdock.protocol.derived.LiveParts;
-import io.crossdock.scheduler.membership.LiveWorker;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.protocol.derived.LiveParts;
+import io.crossdock.rpc.Lane;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.membership.Membership;
+import io.crossdock.scheduler.stage.CopyInventory;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Keeps the parts of projections in the log, and passes them to this master's inventory and workers.
- * The leader removes a part when a file or column of it leaves the table, which erases its rows also
- * on a worker that returns later. Thread-safe.
+ * Keeps the parts of projections in the log, and passes them to this master's inventory and
+ * workers. The leader removes a part when a file or column of it leaves the table, which erases its
+ * rows also on a worker that returns later. Thread-safe.
  */
 final class PartRegistry implements Membership.Listener, AutoCloseable {
   /** Keeps the parts of a daily job. */
@@ -39,7 +40,8 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
 
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Logger LOGGER = LoggerFactory.getLogger(PartRegistry.class);
-  private static final Keyspace<CopyPart> KEYSPACE = new Keyspace<>("projection_parts", CopyPart.class);
+  private static final Keyspace<CopyPart> KEYSPACE =
+      new Keyspace<>("projection_parts", CopyPart.class);
 
   private record Usage(long count, long lastMillis) {}
 
@@ -110,7 +112,9 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
 
   void recordUse(List<String> partIds) {
     Usage use = new Usage(1, System.currentTimeMillis());
-    partIds.forEach(id -> usagesByPartId.merge(id, use, (earlier, _) -> new Usage(earlier.count() + 1, use.lastMillis())));
+    partIds.forEach(id ->
+        usagesByPartId.merge(
+            id, use, (earlier, _) -> new Usage(earlier.count() + 1, use.lastMillis())));
   }
 
   private Usage getUsage(CopyPart part) {
@@ -135,7 +139,10 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
 
   private static Map<String, Relation> indexRelations(MetadataSnapshot snapshot) {
     Map<String, Relation> relationsById = new HashMap<>();
-    snapshot.list(Relations.KEYSPACE).values().forEach(table -> relationsById.put(table.id(), table));
+    snapshot
+        .list(Relations.KEYSPACE)
+        .values()
+        .forEach(table -> relationsById.put(table.id(), table));
     return relationsById;
   }
 

@@ -1,57 +1,59 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.plan.scan.PlacementMap;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.crossdock.plan.BucketedCopy;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.crossdock.metadata.Cancellation;
-import java.util.stream.Collectors;
-import io.crossdock.plan.Column;
-import io.crossdock.execution.operator.ColumnLayout;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.protocol.derived.CopyDemand;
-import io.crossdock.scheduler.stage.CopyInventory;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.plan.DistributedPlan;
-import java.time.Duration;
-import io.crossdock.plan.EvaluationContext;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.crossdock.plan.Expressions;
-import io.crossdock.plan.table.FileId;
-import java.util.HashSet;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
-import io.crossdock.plan.IdAllocator;
-import io.crossdock.scheduler.stage.JobPlan;
-import io.crossdock.scheduler.stage.JobSpec;
-import java.util.List;
-import io.crossdock.scheduler.membership.LiveWorker;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.crossdock.scheduler.MasterContext;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.shuffle.RowPartitioner;
+import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MasterThreads;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.vector.QueryException;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
-import io.crossdock.execution.shuffle.RowPartitioner;
-import io.crossdock.scheduler.stage.RunningJob;
-import io.crossdock.plan.ScanSource;
-import java.util.Set;
-import io.crossdock.plan.Split;
-import io.crossdock.vector.SqlState;
-import io.crossdock.plan.Stage;
 import io.crossdock.parquet.pruning.StatisticsFilter;
-import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
 import io.crossdock.plan.TableStatistics;
-import java.util.UUID;
+import io.crossdock.plan.scan.PlacementMap;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.protocol.derived.CopyDemand;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.stage.CopyInventory;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.scheduler.stage.JobSpec;
+import io.crossdock.scheduler.stage.RunningJob;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
-import static com.google.common.base.Preconditions.checkState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Answers the demands for projections on the leader. A demand starts the builds that it lacks, and
  * its statement can wait for them instead of shuffling the same rows. Thread-safe.
@@ -85,7 +87,8 @@ final class ProjectionBuilder implements AutoCloseable {
   private final Cancellation cancellation = new Cancellation();
   private final AtomicInteger queuedDemandCount = new AtomicInteger();
   private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("projection-policy").daemon().factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("projection-policy").daemon().factory());
   private final LoadingCache<ProjectionName, Projection> projections =
       Caffeine.newBuilder()
           .maximumSize(MAX_PROJECTION_COUNT)
@@ -128,28 +131,42 @@ final class ProjectionBuilder implements AutoCloseable {
     if (table == null || table.metadataLocation() == null) {
       return CompletableFuture.completedFuture(NO_BUILD);
     }
-    ScanSource.IcebergTable source = new ScanSource.IcebergTable(tableName, table.metadataLocation());
-    List<TableColumn> tableColumns = catalog.tables.loadTable(source.metadataLocation()).getColumns();
+    ScanSource.IcebergTable source =
+        new ScanSource.IcebergTable(tableName, table.metadataLocation());
+    List<TableColumn> tableColumns =
+        catalog.tables.loadTable(source.metadataLocation()).getColumns();
     Set<TableColumn> columns =
-        demand.scan().columns().stream().map(PlanNode.ScanColumn::source).collect(Collectors.toSet());
+        demand.scan().columns().stream()
+            .map(PlanNode.ScanColumn::source)
+            .collect(Collectors.toSet());
     if (!tableColumns.containsAll(columns)) {
       return CompletableFuture.completedFuture(NO_BUILD);
     }
     List<Split> splits = catalog.tables.planSplits(demand.scan());
     SnapshotFiles snapshot = catalog.getSnapshotFiles(source, splits);
     ProjectionPolicy.Scan scan =
-        ProjectionPolicy.Scan.of(demand.statementId(), columns, snapshot.listFiles(splits), listRunColumns(demand.scan()), snapshot);
+        ProjectionPolicy.Scan.of(
+            demand.statementId(),
+            columns,
+            snapshot.listFiles(splits),
+            listRunColumns(demand.scan()),
+            snapshot);
     Projection projection = projections.get(new ProjectionName(table.id(), demand.keys()));
     projection.policy.recordScan(scan, tableColumns);
     List<LiveWorker> workers = context.membership().getLiveWorkers();
-    if (projection.series == null && catalog.scheduler.getPlacementMap().version() > 0 && !workers.isEmpty() && System.currentTimeMillis() >= projection.retryMillis) {
+    if (projection.series == null
+        && catalog.scheduler.getPlacementMap().version() > 0
+        && !workers.isEmpty()
+        && System.currentTimeMillis() >= projection.retryMillis) {
       List<HeldPart> parts = inventory.listParts();
       List<BucketedCopy.Build> builds =
-          projection.policy.chooseBuilds(scan, snapshot, parts, getCapacity(parts, workers, demand.sizeFactor()));
+          projection.policy.chooseBuilds(
+              scan, snapshot, parts, getCapacity(parts, workers, demand.sizeFactor()));
       if (!builds.isEmpty()) {
         BuildSeries series = new BuildSeries(builds);
         projection.series = series;
-        MasterThreads.startThread("projection-build", () -> runBuilds(projection, series, source, demand.context()));
+        MasterThreads.startThread(
+            "projection-build", () -> runBuilds(projection, series, source, demand.context()));
       }
     }
     BuildSeries series = projection.series;
@@ -160,15 +177,21 @@ final class ProjectionBuilder implements AutoCloseable {
         : CompletableFuture.completedFuture(NO_BUILD);
   }
 
-  private ProjectionPolicy.Capacity getCapacity(List<HeldPart> parts, List<LiveWorker> workers, int sizeFactor) {
+  private ProjectionPolicy.Capacity getCapacity(
+      List<HeldPart> parts, List<LiveWorker> workers, int sizeFactor) {
     PlacementMap map = catalog.scheduler.getPlacementMap();
     int bucketCount = ProjectionPolicy.chooseBucketCount(parts, map.getShardCount());
     Set<String> names = workers.stream().map(LiveWorker::name).collect(Collectors.toSet());
     return new ProjectionPolicy.Capacity(
         bucketCount,
-        bucket -> map.findReplica(CopyPart.computePlacementHash(bucket, bucketCount), names::contains) != null,
+        bucket ->
+            map.findReplica(CopyPart.computePlacementHash(bucket, bucketCount), names::contains)
+                != null,
         workers.stream().mapToInt(LiveWorker::coreCount).sum(),
-        workers.stream().mapToLong(worker -> worker.memoryBytes() / worker.coreCount()).min().orElseThrow(),
+        workers.stream()
+            .mapToLong(worker -> worker.memoryBytes() / worker.coreCount())
+            .min()
+            .orElseThrow(),
         inventory.getLimitBytes(),
         sizeFactor);
   }
@@ -183,13 +206,16 @@ final class ProjectionBuilder implements AutoCloseable {
         .map(column -> EntryRequests.getSourceColumn(scan, column))
         .filter(column -> {
           TableStatistics.ColumnStatistics values = statistics.columns().get(column.name());
-          return values != null && values.distinctCount() > 1 && values.distinctCount() < CopyPart.MAX_RUN_COUNT;
+          return values != null
+              && values.distinctCount() > 1
+              && values.distinctCount() < CopyPart.MAX_RUN_COUNT;
         })
         .toList();
   }
 
   /** One build at a time bounds the shuffled bytes on the workers' disks. Each uses all cores. */
-  private void runBuilds(Projection projection, BuildSeries series, ScanSource source, EvaluationContext evaluation) {
+  private void runBuilds(
+      Projection projection, BuildSeries series, ScanSource source, EvaluationContext evaluation) {
     List<String> builtPartIds = new ArrayList<>();
     boolean isComplete = false;
     try {
@@ -215,7 +241,9 @@ final class ProjectionBuilder implements AutoCloseable {
     projection.series = null;
     projection.failureCount = hasSucceeded ? 0 : projection.failureCount + 1;
     double delayMillis = hasSucceeded ? 0 : 1000 * Math.pow(4, projection.failureCount);
-    projection.retryMillis = System.currentTimeMillis() + (long) Math.min(delayMillis, (double) MAX_RETRY_DELAY.toMillis());
+    projection.retryMillis =
+        System.currentTimeMillis()
+            + (long) Math.min(delayMillis, (double) MAX_RETRY_DELAY.toMillis());
   }
 
   private void runBuild(BucketedCopy.Build build, ScanSource source, EvaluationContext evaluation) {
@@ -228,7 +256,8 @@ final class ProjectionBuilder implements AutoCloseable {
     }
     // Statements wait for the job. It soon has the most CPU time, so other queries precede it.
     RunningJob job =
-        catalog.scheduler.submitJob(new JobSpec("projection-" + UUID.randomUUID(), WorkloadClass.INTERACTIVE, plan, null));
+        catalog.scheduler.submitJob(
+            new JobSpec("projection-" + UUID.randomUUID(), WorkloadClass.INTERACTIVE, plan, null));
     try {
       cancellation.waitFor(job.getCompletion());
     } catch (QueryException failure) {
@@ -248,7 +277,8 @@ final class ProjectionBuilder implements AutoCloseable {
   }
 
   /** Returns a scan, a stage that stores its buckets, and a root without rows. */
-  private JobPlan createPlan(BucketedCopy.Build build, ScanSource source, EvaluationContext evaluation) {
+  private JobPlan createPlan(
+      BucketedCopy.Build build, ScanSource source, EvaluationContext evaluation) {
     CopyPart part = build.part();
     IdAllocator ids = new IdAllocator();
     PlanNode.TableScan scan =
@@ -256,12 +286,19 @@ final class ProjectionBuilder implements AutoCloseable {
             0,
             source,
             part.columns().stream()
-                .map(column -> new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
+                .map(column ->
+                    new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
                 .toList());
     List<Column> keys = part.keys().stream().map(scan::getColumn).toList();
     List<Stage> stages =
         List.of(
-            new Stage(0, scan, keys, part.bucketCount(), false, null,
+            new Stage(
+                0,
+                scan,
+                keys,
+                part.bucketCount(),
+                false,
+                null,
                 RowPartitioner.canKeepPages(ColumnLayout.getTypes(keys)),
                 new BucketedCopy(part.bucketCount(), List.of(), build)),
             new Stage(1, new PlanNode.ExchangeRead(0, scan.outputs(), false), List.of(), 1, false),
@@ -269,8 +306,10 @@ final class ProjectionBuilder implements AutoCloseable {
     List<Split> tableSplits = catalog.tables.planSplits(scan);
     SnapshotFiles snapshot = catalog.getSnapshotFiles(source, tableSplits);
     Set<FileId> files = new HashSet<>(part.files());
-    List<Split> splits = tableSplits.stream().filter(split -> files.contains(snapshot.findFile(split))).toList();
-    checkState(snapshot.listFiles(splits).equals(files), "the snapshot lacks files of part %s", part.id());
+    List<Split> splits =
+        tableSplits.stream().filter(split -> files.contains(snapshot.findFile(split))).toList();
+    checkState(
+        snapshot.listFiles(splits).equals(files), "the snapshot lacks files of part %s", part.id());
     return new JobPlan(new DistributedPlan(stages, evaluation), Map.of(0, splits), Map.of(), 1);
   }
 

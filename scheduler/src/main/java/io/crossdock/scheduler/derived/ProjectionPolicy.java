@@ -1,28 +1,29 @@
 package io.crossdock.scheduler.derived;
 
-import java.util.function.IntPredicate;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.scan.ShardSet;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import io.crossdock.plan.BucketedCopy;
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import io.crossdock.plan.Column;
 import java.util.Comparator;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.plan.table.FileId;
-import com.google.common.collect.HashMultiset;
 import java.util.HashSet;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
-import java.util.stream.IntStream;
 import java.util.List;
-import com.google.common.collect.Multiset;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import io.crossdock.plan.scan.ShardSet;
-import io.crossdock.plan.table.TableColumn;
 import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Decides from the recent scans of one table by one key which parts to build. A file enters a part
  * when a second statement requests it. Not thread-safe.
@@ -30,13 +31,17 @@ import java.util.UUID;
 final class ProjectionPolicy {
   private static final int MAX_SCAN_COUNT = 64;
 
-  /** Gives reads of about a megabyte per column, and about six parts at 170 million rows per core. */
+  /**
+   * Gives reads of about a megabyte per column, and about six parts at 170 million rows per core.
+   */
   private static final long MAX_BUCKET_ROW_COUNT = 1 << 20;
 
   /** A part is one value of the log. */
   private static final int MAX_FILE_COUNT = 100_000;
 
-  /** A core's share of worker memory, divided by this, bounds the rows of a bucket that is built. */
+  /**
+   * A core's share of worker memory, divided by this, bounds the rows of a bucket that is built.
+   */
   private static final int BUCKET_MEMORY_DIVISOR = 12;
 
   /** Each query shuffles the uncovered files, until they have this share of its rows. */
@@ -61,12 +66,24 @@ final class ProjectionPolicy {
    * @param runColumns the columns of few values that its filter compares with constants
    */
   record Scan(
-      long statementId, Set<TableColumn> columns, long[] pathHashes, List<TableColumn> runColumns, long epochMillis) {
-    /** The next scan of most of a table will differ in its edges, so such a scan requests all files. */
+      long statementId,
+      Set<TableColumn> columns,
+      long[] pathHashes,
+      List<TableColumn> runColumns,
+      long epochMillis) {
+    /**
+     * The next scan of most of a table will differ in its edges, so such a scan requests all files.
+     */
     static Scan of(
-        long statementId, Set<TableColumn> columns, Set<FileId> files, List<TableColumn> runColumns, SnapshotFiles snapshot) {
+        long statementId,
+        Set<TableColumn> columns,
+        Set<FileId> files,
+        List<TableColumn> runColumns,
+        SnapshotFiles snapshot) {
       Set<FileId> requested =
-          2 * snapshot.countRows(files) >= snapshot.rowCount ? snapshot.rowCountsByFile.keySet() : files;
+          2 * snapshot.countRows(files) >= snapshot.rowCount
+              ? snapshot.rowCountsByFile.keySet()
+              : files;
       long[] pathHashes = requested.stream().mapToLong(FileId::pathHash).sorted().toArray();
       return new Scan(statementId, columns, pathHashes, runColumns, System.currentTimeMillis());
     }
@@ -83,7 +100,13 @@ final class ProjectionPolicy {
    * @param coreBytes the least worker memory per core
    * @param limitBytes the sum of the sizes of the workers' stores
    */
-  record Capacity(int bucketCount, IntPredicate hasLiveReplica, int coreCount, long coreBytes, long limitBytes, int sizeFactor) {}
+  record Capacity(
+      int bucketCount,
+      IntPredicate hasLiveReplica,
+      int coreCount,
+      long coreBytes,
+      long limitBytes,
+      int sizeFactor) {}
 
   private final String relationId;
   private final List<TableColumn> keys;
@@ -121,7 +144,9 @@ final class ProjectionPolicy {
     return remainingFiles.isEmpty();
   }
 
-  /** Keeps the last two scans of each set of columns, so that frequent ones displace no daily one. */
+  /**
+   * Keeps the last two scans of each set of columns, so that frequent ones displace no daily one.
+   */
   void recordScan(Scan scan, List<TableColumn> tableColumns) {
     scans.addFirst(scan);
     Multiset<Set<TableColumn>> counts = HashMultiset.create();
@@ -142,13 +167,16 @@ final class ProjectionPolicy {
    *
    * @param parts those of all tables
    */
-  List<BucketedCopy.Build> chooseBuilds(Scan scan, SnapshotFiles snapshot, List<HeldPart> parts, Capacity capacity) {
+  List<BucketedCopy.Build> chooseBuilds(
+      Scan scan, SnapshotFiles snapshot, List<HeldPart> parts, Capacity capacity) {
     List<FileId> files = snapshot.rowCountsByFile.keySet().stream().filter(scan::hasFile).toList();
     List<HeldPart> keyParts =
         parts.stream()
-            .filter(held -> held.part().relationId().equals(relationId) && held.part().keys().equals(keys))
+            .filter(held ->
+                held.part().relationId().equals(relationId) && held.part().keys().equals(keys))
             .toList();
-    List<HeldPart> usedParts = snapshot.selectParts(keyParts, capacity.bucketCount(), scan.columns(), Set.copyOf(files));
+    List<HeldPart> usedParts =
+        snapshot.selectParts(keyParts, capacity.bucketCount(), scan.columns(), Set.copyOf(files));
     List<BucketedCopy.Build> builds = new ArrayList<>();
     for (HeldPart held : usedParts) {
       BitSet missingBuckets = held.findMissingBuckets();
@@ -160,17 +188,21 @@ final class ProjectionPolicy {
     Set<FileId> projectedFiles = listFiles(keyParts);
     List<FileId> dueFiles =
         files.stream()
-            .filter(file -> !coveredFiles.contains(file) && isDue(scan, file, projectedFiles.contains(file)))
+            .filter(file ->
+                !coveredFiles.contains(file) && isDue(scan, file, projectedFiles.contains(file)))
             .collect(Collectors.toCollection(ArrayList::new));
     long dueRowCount = snapshot.countRows(dueFiles);
     if (dueFiles.isEmpty()
         || dueRowCount < MIN_PART_SHARE * snapshot.countRows(files)
-        || BYTES_PER_VALUE * snapshot.countRows(files) * scan.columns().size() > capacity.limitBytes()) {
+        || BYTES_PER_VALUE * snapshot.countRows(files) * scan.columns().size()
+            > capacity.limitBytes()) {
       return builds;
     }
     Set<TableColumn> columns = chooseColumns(scan, dueFiles, snapshot);
     double maxRowCount =
-        Math.min(MAX_BUCKET_ROW_COUNT, capacity.coreBytes() / estimateRowBytes(columns) / BUCKET_MEMORY_DIVISOR)
+        Math.min(
+                MAX_BUCKET_ROW_COUNT,
+                capacity.coreBytes() / estimateRowBytes(columns) / BUCKET_MEMORY_DIVISOR)
             * capacity.bucketCount()
             / capacity.sizeFactor();
     mergeSmallParts(dueFiles, columns, usedParts, snapshot, maxRowCount);
@@ -185,7 +217,9 @@ final class ProjectionPolicy {
     return parts.stream().flatMap(held -> held.part().files().stream()).collect(Collectors.toSet());
   }
 
-  /** A file that has a part gets another only for columns that an earlier statement requested too. */
+  /**
+   * A file that has a part gets another only for columns that an earlier statement requested too.
+   */
   private boolean isDue(Scan scan, FileId file, boolean hasPart) {
     Set<TableColumn> newColumns = new HashSet<>(scan.columns());
     for (Scan other : scans) {
@@ -199,12 +233,15 @@ final class ProjectionPolicy {
     return false;
   }
 
-  /** Adds the columns of other scans of most of these rows, while that at most doubles their count. */
+  /**
+   * Adds the columns of other scans of most of these rows, while that at most doubles their count.
+   */
   private Set<TableColumn> chooseColumns(Scan scan, List<FileId> files, SnapshotFiles snapshot) {
     Set<TableColumn> columns = new HashSet<>(scan.columns());
     for (Scan other : scans) {
       if (Sets.union(columns, other.columns()).size() <= 2 * scan.columns().size()
-          && 2 * snapshot.countRows(files.stream().filter(other::hasFile).toList()) >= snapshot.countRows(files)) {
+          && 2 * snapshot.countRows(files.stream().filter(other::hasFile).toList())
+              >= snapshot.countRows(files)) {
         columns.addAll(other.columns());
       }
     }
@@ -218,8 +255,16 @@ final class ProjectionPolicy {
 
   /** A row is merged again only if its part grows by half, so appends leave few parts. */
   private static void mergeSmallParts(
-      List<FileId> files, Set<TableColumn> columns, List<HeldPart> parts, SnapshotFiles snapshot, double maxRowCount) {
-    for (CopyPart part : parts.stream().map(HeldPart::part).sorted(Comparator.comparingLong(CopyPart::rowCount)).toList()) {
+      List<FileId> files,
+      Set<TableColumn> columns,
+      List<HeldPart> parts,
+      SnapshotFiles snapshot,
+      double maxRowCount) {
+    for (CopyPart part :
+        parts.stream()
+            .map(HeldPart::part)
+            .sorted(Comparator.comparingLong(CopyPart::rowCount))
+            .toList()) {
       long rowCount = snapshot.countRows(files);
       if (columns.containsAll(part.columns())
           && part.rowCount() <= 2 * rowCount
@@ -230,13 +275,16 @@ final class ProjectionPolicy {
   }
 
   /** Returns runs of consecutive files with about equal row counts. */
-  private static List<List<FileId>> divideFiles(List<FileId> files, SnapshotFiles snapshot, double maxRowCount) {
+  private static List<List<FileId>> divideFiles(
+      List<FileId> files, SnapshotFiles snapshot, double maxRowCount) {
     long totalRowCount = snapshot.countRows(files);
     double groupRowCount = totalRowCount / Math.ceil(totalRowCount / maxRowCount);
     List<List<FileId>> groups = new ArrayList<>();
     long rowCount = 0;
     for (FileId file : files) {
-      if (groups.isEmpty() || rowCount >= groupRowCount || groups.getLast().size() == MAX_FILE_COUNT) {
+      if (groups.isEmpty()
+          || rowCount >= groupRowCount
+          || groups.getLast().size() == MAX_FILE_COUNT) {
         groups.add(new ArrayList<>());
         rowCount = 0;
       }
@@ -246,10 +294,12 @@ final class ProjectionPolicy {
     return groups;
   }
 
-  private CopyPart createPart(List<FileId> files, Set<TableColumn> columns, SnapshotFiles snapshot, int bucketCount) {
+  private CopyPart createPart(
+      List<FileId> files, Set<TableColumn> columns, SnapshotFiles snapshot, int bucketCount) {
     Multiset<TableColumn> runColumnCounts = HashMultiset.create();
     scans.forEach(scan -> runColumnCounts.addAll(scan.runColumns()));
-    List<TableColumn> sortedColumns = columns.stream().sorted(Comparator.comparingInt(TableColumn::fieldId)).toList();
+    List<TableColumn> sortedColumns =
+        columns.stream().sorted(Comparator.comparingInt(TableColumn::fieldId)).toList();
     return new CopyPart(
         UUID.randomUUID().toString(),
         System.currentTimeMillis(),
@@ -266,11 +316,15 @@ final class ProjectionPolicy {
   }
 
   /** An ordinary shuffle can divide a hot key between cores, and a bucket cannot. */
-  private static BucketedCopy.Build createBuild(CopyPart part, IntStream buckets, SnapshotFiles snapshot, Capacity capacity) {
-    int shareCount = Math.min(Math.max(MIN_SHARE_COUNT, capacity.coreCount()), Math.max(1, part.bucketCount() / 2));
+  private static BucketedCopy.Build createBuild(
+      CopyPart part, IntStream buckets, SnapshotFiles snapshot, Capacity capacity) {
+    int shareCount =
+        Math.min(
+            Math.max(MIN_SHARE_COUNT, capacity.coreCount()), Math.max(1, part.bucketCount() / 2));
     return new BucketedCopy.Build(
         part,
         ShardSet.of(part.bucketCount(), buckets.filter(capacity.hasLiveReplica())),
-        Math.max(part.rowCount(), snapshot.rowCount / MIN_SHARE_COUNT) / shareCount + TOLERATED_ROW_COUNT);
+        Math.max(part.rowCount(), snapshot.rowCount / MIN_SHARE_COUNT) / shareCount
+            + TOLERATED_ROW_COUNT);
   }
 }

@@ -1,11 +1,12 @@
 package io.crossdock.scheduler.derived;
 
-import java.util.stream.Collectors;
 import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import java.time.Instant;
 import java.util.List;
-import io.crossdock.plan.table.TableColumn;
+import java.util.stream.Collectors;
+
 /**
  * A row of {@code system.projections}: one part.
  *
@@ -15,16 +16,33 @@ import io.crossdock.plan.table.TableColumn;
  * @param useCount the statements that have selected the part since this master became the leader
  */
 public record ProjectionRow(
-    String partId, String tableName, String keyNames, String columnNames, Instant createdAt, int fileCount, long rowCount,
-    int bucketCount, int heldBucketCount, int replicatedBucketCount, long sizeBytes, long useCount) {
+    String partId,
+    String tableName,
+    String keyNames,
+    String columnNames,
+    Instant createdAt,
+    int fileCount,
+    long rowCount,
+    int bucketCount,
+    int heldBucketCount,
+    int replicatedBucketCount,
+    long sizeBytes,
+    long useCount) {
   static ProjectionRow of(HeldPart held, String tableName, long useCount) {
     CopyPart part = held.part();
     return new ProjectionRow(
-        part.id(), tableName, formatNames(part.keys()), formatNames(part.columns()), Instant.ofEpochMilli(part.createdMillis()),
-        part.files().size(), part.rowCount(), part.bucketCount(),
+        part.id(),
+        tableName,
+        formatNames(part.keys()),
+        formatNames(part.columns()),
+        Instant.ofEpochMilli(part.createdMillis()),
+        part.files().size(),
+        part.rowCount(),
+        part.bucketCount(),
         part.bucketCount() - held.findMissingBuckets().cardinality(),
         (int) held.firstBuckets().stream().filter(held.secondBuckets()::get).count(),
-        held.sizeBytes(), useCount);
+        held.sizeBytes(),
+        useCount);
   }
 
   private static String formatNames(List<TableColumn> columns) {

@@ -1,15 +1,12 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.plan.table.TableColumn;
-import com.google.common.collect.Maps;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.table.CopyPart;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
-import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import io.crossdock.scheduler.stage.FileIds;
-import io.crossdock.storage.BlobLocations;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The data files of one table snapshot, and the parts that are valid for it. Immutable. */
@@ -82,11 +78,14 @@ final class SnapshotFiles {
   }
 
   /**
-   * Returns disjoint parts with {@code columns} and some of {@code scannedFiles}, whose files are all
-   * in the snapshot. It prefers those with the most scanned rows, and then the newest.
+   * Returns disjoint parts with {@code columns} and some of {@code scannedFiles}, whose files are
+   * all in the snapshot. It prefers those with the most scanned rows, and then the newest.
    */
   List<HeldPart> selectParts(
-      List<HeldPart> candidates, int bucketCount, Collection<TableColumn> columns, Set<FileId> scannedFiles) {
+      List<HeldPart> candidates,
+      int bucketCount,
+      Collection<TableColumn> columns,
+      Set<FileId> scannedFiles) {
     record RankedPart(HeldPart held, double rowCount) {}
 
     List<HeldPart> selected = new ArrayList<>();
@@ -97,7 +96,8 @@ final class SnapshotFiles {
                 && held.part().columns().containsAll(columns)
                 && !Collections.disjoint(scannedFiles, held.part().files())
                 && hasFilesOf(held.part()))
-        .map(held -> new RankedPart(held, countRows(held.part(), scannedFiles) * held.getHeldFraction()))
+        .map(held ->
+            new RankedPart(held, countRows(held.part(), scannedFiles) * held.getHeldFraction()))
         .sorted(
             Comparator.comparingDouble(RankedPart::rowCount)
                 .thenComparingLong(ranked -> ranked.held().part().createdMillis())

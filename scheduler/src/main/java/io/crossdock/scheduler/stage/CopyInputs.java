@@ -1,23 +1,24 @@
 package io.crossdock.scheduler.stage;
 
-import com.google.common.collect.MultimapBuilder;
-import com.google.common.primitives.Ints;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.primitives.Ints;
+import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.metastore.job.StageLayout.TaskInput;
+import io.crossdock.plan.scan.PlacementMap;
+import io.crossdock.plan.table.CopyPart;
 import io.crossdock.scheduler.membership.LiveWorker;
-import java.util.Map;
-import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
-import java.util.stream.IntStream;
 import java.util.List;
-import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.metastore.job.StageLayout;
-import io.crossdock.metastore.job.StageLayout.TaskInput;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * Decides which buckets the inputs of a stage must shuffle. Reports only predict what workers hold:
  * an attempt that can read a bucket from no replica fails, and the inputs then shuffle that bucket.
@@ -32,21 +33,25 @@ final class CopyInputs {
   private final List<CopyOutput> outputs;
   private final int bucketCount;
 
-  private CopyInputs(StageRun consumer, List<StageRun> producers, JobPlan plan, CopyInventory inventory) {
+  private CopyInputs(
+      StageRun consumer, List<StageRun> producers, JobPlan plan, CopyInventory inventory) {
     this.consumer = consumer;
     this.producers = producers;
     this.inventory = inventory;
-    outputs = producers.stream().map(producer -> new CopyOutput(producer, plan, inventory)).toList();
+    outputs =
+        producers.stream().map(producer -> new CopyOutput(producer, plan, inventory)).toList();
     bucketCount = producers.getFirst().stage.partitionCount();
   }
 
   /**
-   * Call before the layout of an input of {@code consumer} that has a {@link BucketedCopy}. The first
-   * call decides for all such inputs. If none has a part, they stay ordinary shuffles.
+   * Call before the layout of an input of {@code consumer} that has a {@link BucketedCopy}. The
+   * first call decides for all such inputs. If none has a part, they stay ordinary shuffles.
    */
   static void attachTo(StageRun consumer, JobPlan plan, CopyInventory inventory) {
-    List<StageRun> producers = consumer.inputs.stream().filter(input -> input.stage.copy() != null).toList();
-    if (consumer.copyInputs != null || producers.stream().anyMatch(input -> input.hasChosenLayout)) {
+    List<StageRun> producers =
+        consumer.inputs.stream().filter(input -> input.stage.copy() != null).toList();
+    if (consumer.copyInputs != null
+        || producers.stream().anyMatch(input -> input.hasChosenLayout)) {
       return;
     }
     CopyInputs inputs = new CopyInputs(consumer, producers, plan, inventory);
@@ -78,16 +83,27 @@ final class CopyInputs {
     for (int bucket = 0; bucket < bucketCount; bucket++) {
       int shard = placement.findShard(CopyPart.computePlacementHash(bucket, bucketCount));
       long advantage = firstAdvantages[bucket];
-      firstReplicas[bucket] = (advantage < 0 ? placement.secondReplicas() : placement.firstReplicas())[shard];
-      secondReplicas[bucket] = advantage == 0 ? placement.secondReplicas()[shard] : PlacementMap.NONE;
+      firstReplicas[bucket] =
+          (advantage < 0 ? placement.secondReplicas() : placement.firstReplicas())[shard];
+      secondReplicas[bucket] =
+          advantage == 0 ? placement.secondReplicas()[shard] : PlacementMap.NONE;
     }
-    return new PlacementMap(placement.version(), placement.workerNames(), firstReplicas, secondReplicas, fillingReplicas);
+    return new PlacementMap(
+        placement.version(),
+        placement.workerNames(),
+        firstReplicas,
+        secondReplicas,
+        fillingReplicas);
   }
 
   /** Returns the fixed tasks, or none if the workers claim the buckets. */
   StageLayout createLayout(JobSpec job, JobWorkers workers) {
     PlacementMap map = locateBuckets(workers.getPlacementMap());
-    long rowCount = outputs.stream().flatMap(output -> output.parts.stream()).mapToLong(part -> part.held.part().rowCount()).sum();
+    long rowCount =
+        outputs.stream()
+            .flatMap(output -> output.parts.stream())
+            .mapToLong(part -> part.held.part().rowCount())
+            .sum();
     long bucketRowCount = Math.max(1, rowCount / bucketCount);
     if (job.durability() == null && !consumer.isRoot()) {
       long[] rowCounts = new long[bucketCount];
@@ -103,28 +119,47 @@ final class CopyInputs {
     for (int bucket = 0; bucket < bucketCount; bucket++) {
       String replica = map.findReplica(bucket, workersByName::containsKey);
       bucketsByWorker
-          .computeIfAbsent(replica == null ? names.get(bucket % names.size()) : replica, _ -> new ArrayList<>())
+          .computeIfAbsent(
+              replica == null ? names.get(bucket % names.size()) : replica, _ -> new ArrayList<>())
           .add(bucket);
     }
     // The tasks of a result start in order, so each worker's first task precedes any second one.
-    ListMultimap<Integer, TaskInput> tasksByWave = MultimapBuilder.treeKeys().arrayListValues().build();
+    ListMultimap<Integer, TaskInput> tasksByWave =
+        MultimapBuilder.treeKeys().arrayListValues().build();
     bucketsByWorker.forEach((name, buckets) -> {
       int coreCount = requireNonNull(workersByName.get(name)).coreCount();
       int driverCount = consumer.isRoot() ? 1 : coreCount;
       long maxRowCount =
-          consumer.isRoot() ? TaskSizer.MAX_ORDERED_TASK_ROWS : TaskSizer.getMaxTaskRows(job.workloadClass(), coreCount);
-      int taskSize = Math.clamp(maxRowCount / bucketRowCount, 1, Math.ceilDiv(buckets.size() * driverCount, coreCount));
+          consumer.isRoot()
+              ? TaskSizer.MAX_ORDERED_TASK_ROWS
+              : TaskSizer.getMaxTaskRows(job.workloadClass(), coreCount);
+      int taskSize =
+          Math.clamp(
+              maxRowCount / bucketRowCount,
+              1,
+              Math.ceilDiv(buckets.size() * driverCount, coreCount));
       int wave = 0;
       for (List<Integer> group : Lists.partition(buckets, taskSize)) {
         tasksByWave.put(
             wave++,
-            new TaskInput(List.of(), 0, bucketCount, name, null, Math.min(driverCount, group.size()), 0, Ints.toArray(group)));
+            new TaskInput(
+                List.of(),
+                0,
+                bucketCount,
+                name,
+                null,
+                Math.min(driverCount, group.size()),
+                0,
+                Ints.toArray(group)));
       }
     });
     return new StageLayout(List.copyOf(tasksByWave.values()));
   }
 
-  /** An attempt of {@code task} on {@code sender} could not read {@code bucket} of the part {@code partId}. */
+  /**
+   * An attempt of {@code task} on {@code sender} could not read {@code bucket} of the part {@code
+   * partId}.
+   */
   void handleMiss(Task task, String partId, int bucket, WorkerSlots sender) {
     // The worker that the layout prefers may be the lost one.
     task.preferredWorker = sender.getWorker().name();
@@ -136,7 +171,9 @@ final class CopyInputs {
         // A miss that no report explains, as of an evicted part, usually recurs for other buckets.
         if (held == null
             || task.lostInputCount > MAX_MISS_COUNT
-            || (held.part().id().equals(partId) && !buckets.get(bucket) && !part.isShuffled(bucket))) {
+            || (held.part().id().equals(partId)
+                && !buckets.get(bucket)
+                && !part.isShuffled(bucket))) {
           buckets.set(0, bucketCount);
         }
         output.shuffleBuckets(part, buckets);

@@ -1,19 +1,21 @@
 package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
-import java.util.BitSet;
-import io.crossdock.rpc.Connection;
+
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.rpc.Connection;
+import io.crossdock.scheduler.membership.LiveWorker;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import io.crossdock.scheduler.membership.LiveWorker;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.scan.PlacementMap;
-import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The logged parts of projections, and their buckets that connected replicas have reported. The
  * buckets are only a prediction. Thread-safe.
@@ -101,7 +103,8 @@ public final class CopyInventory {
       sizeBytes += holding.sizeBytes();
       int workerIndex = heldPartsMap.workerNames().indexOf(holder.workerName());
       for (int bucket : workerIndex < 0 ? List.<Integer>of() : holding.buckets()) {
-        int shard = heldPartsMap.findShard(CopyPart.computePlacementHash(bucket, part.bucketCount()));
+        int shard =
+            heldPartsMap.findShard(CopyPart.computePlacementHash(bucket, part.bucketCount()));
         if (heldPartsMap.firstReplicas()[shard] == workerIndex) {
           firstBuckets.set(bucket);
         } else if (heldPartsMap.secondReplicas()[shard] == workerIndex) {
@@ -119,7 +122,9 @@ public final class CopyInventory {
   /** Returns whether replicas hold all buckets of these parts before the timeout. */
   public synchronized boolean waitForParts(List<String> partIds, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!partIds.stream().map(this::findPart).allMatch(held -> held != null && held.findMissingBuckets().isEmpty())) {
+    while (!partIds.stream()
+        .map(this::findPart)
+        .allMatch(held -> held != null && held.findMissingBuckets().isEmpty())) {
       long remainingNanos = deadlineNanos - System.nanoTime();
       if (remainingNanos <= 0) {
         return false;

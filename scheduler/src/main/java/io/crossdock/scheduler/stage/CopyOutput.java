@@ -1,7 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.BitSet;
-import io.crossdock.plan.scan.ShardSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -9,18 +7,17 @@ import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -57,7 +54,10 @@ final class CopyOutput {
     Map<Long, FileId> scannedIds = identifyFiles(splits);
     parts =
         build != null
-            ? List.of(new Part(new HeldPart(build.part(), new BitSet(), new BitSet(), 0), BitSet.valueOf(build.buckets().words())))
+            ? List.of(
+                new Part(
+                    new HeldPart(build.part(), new BitSet(), new BitSet(), 0),
+                    BitSet.valueOf(build.buckets().words())))
             : copy.partIds().stream()
                 .map(inventory::findPart)
                 .filter(Objects::nonNull)
@@ -138,10 +138,12 @@ final class CopyOutput {
             .map(part ->
                 new CopyExchange.PartTasks(
                     part.held.part().id(),
- part.held.part().columns(), part.held.part().runColumn(),
+                    part.held.part().columns(),
+                    part.held.part().runColumn(),
                     part.firstTask,
                     part.endTask,
-                    new ShardSet(part.held.part().bucketCount(), part.shuffledBuckets.toLongArray())))
+                    new ShardSet(
+                        part.held.part().bucketCount(), part.shuffledBuckets.toLongArray())))
             .toList(),
         run.hasOutputs());
   }

@@ -338,7 +338,9 @@ final class JobCoordinator {
           }
         };
     CopyExchange.MissingBucket missing =
-        report.lostInput() == null ? null : CopyExchange.MissingBucket.parseSegmentName(report.lostInput().name());
+        report.lostInput() == null
+            ? null
+            : CopyExchange.MissingBucket.parseSegmentName(report.lostInput().name());
     if (stage.copyInputs != null && missing != null) {
       stage.copyInputs.handleMiss(task, missing.partId(), missing.bucket(), sender);
     } else if (report.kind() == FailureKind.LOST_INPUT) {
@@ -565,8 +567,10 @@ final class JobCoordinator {
     }
     result.setCoreCount(
         available.stream().mapToInt(worker -> worker.getWorker().coreCount()).sum());
-    if (stage.stage.copy() != null && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
-      CopyInputs.attachTo(requireNonNull(Iterables.getOnlyElement(stage.consumers)), spec.plan(), copyInventory);
+    if (stage.stage.copy() != null
+        && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
+      CopyInputs.attachTo(
+          requireNonNull(Iterables.getOnlyElement(stage.consumers)), spec.plan(), copyInventory);
     }
     StageLayout layout =
         isOutputEmpty

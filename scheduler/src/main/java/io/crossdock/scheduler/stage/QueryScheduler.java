@@ -18,7 +18,6 @@ import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /**
  * Runs this master's query and batch jobs on the workers. It keeps the list of workers, and routes
@@ -189,7 +187,6 @@ public final class QueryScheduler implements Membership.Listener {
   public CopyInventory getCopyInventory() {
     return copyInventory;
   }
-
 
   public boolean hasJob(String jobId) {
     return jobs.containsKey(jobId);

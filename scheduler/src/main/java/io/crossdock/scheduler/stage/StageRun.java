@@ -8,7 +8,6 @@ import com.google.common.collect.Multiset;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
-import io.crossdock.metastore.job.StageLayout.ProducerSlice;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -407,11 +406,8 @@ final class StageRun {
   }
 
   void rebuildPendingTasks() {
-    pending =
-        new PendingTasks(
-            copyInputs != null || needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
-    tasks.stream()
-        .filter(Task::isPending).forEach(pending::addTask);
+    pending = new PendingTasks(copyInputs != null || needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
+    tasks.stream().filter(Task::isPending).forEach(pending::addTask);
   }
 
   /**

@@ -198,9 +198,7 @@ final class TaskDispatcher {
     if (stalled != null || countAllowedDrivers() <= 0) {
       return stalled;
     }
-    Predicate<Task> isEligible =
-        candidate ->
-            isEligible(candidate, worker);
+    Predicate<Task> isEligible = candidate -> isEligible(candidate, worker);
     if (stage.hasIsolatedTasks()) {
       // The other tasks of the stage wait, because they could end further workers.
       return stage.pollIsolatedTask(isEligible);

@@ -1,34 +1,40 @@
 package io.crossdock.scheduler.derived;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.DeletionVectorLocation;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.vector.DataType;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import io.crossdock.plan.BucketedCopy;
-import java.util.stream.Collectors;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.vector.DataType;
-import io.crossdock.plan.table.DeletionVectorLocation;
-import java.time.Duration;
-import io.crossdock.plan.table.FileSplit;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Set;
-import io.crossdock.plan.Split;
-import io.crossdock.plan.table.TableColumn;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import com.google.common.util.concurrent.Uninterruptibles;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A table of 100 files of a million rows, on four buckets: a part has about four files. */
 final class ProjectionPolicyTest {
   private static final int BUCKET_COUNT = 4;
   private static final List<TableColumn> COLUMNS =
-      IntStream.range(0, 12).mapToObj(index -> TableColumn.of("c" + index, DataType.BIGINT)).toList();
+      IntStream.range(0, 12)
+          .mapToObj(index -> TableColumn.of("c" + index, DataType.BIGINT))
+          .toList();
 
   private final ProjectionPolicy policy = new ProjectionPolicy("table", COLUMNS.subList(0, 1));
   private final List<HeldPart> parts = new ArrayList<>();
   private final List<Split> splits =
-      IntStream.range(0, 100).mapToObj(ProjectionPolicyTest::createSplit).collect(Collectors.toCollection(ArrayList::new));
+      IntStream.range(0, 100)
+          .mapToObj(ProjectionPolicyTest::createSplit)
+          .collect(Collectors.toCollection(ArrayList::new));
   private long limitBytes = Long.MAX_VALUE;
   private long statementId;
 
@@ -59,7 +65,8 @@ final class ProjectionPolicyTest {
     runScan(0, 100, 0, 3, 4, 5, 6);
     assertThat(runScan(0, 100, 0, 1))
         .isNotEmpty()
-        .allMatch(build -> Set.copyOf(build.part().columns()).equals(Set.copyOf(COLUMNS.subList(0, 3))));
+        .allMatch(
+            build -> Set.copyOf(build.part().columns()).equals(Set.copyOf(COLUMNS.subList(0, 3))));
     assertThat(runScan(0, 100, 0, 2)).isEmpty();
   }
 
@@ -80,14 +87,19 @@ final class ProjectionPolicyTest {
     runScan(94, 100, 0, 4, 5, 6, 7, 8);
     assertThat(countFiles(runScan(94, 100, 0, 4, 5, 6, 7, 8))).isEqualTo(6);
     assertThat(runScan(0, 100, 0, 1)).isEmpty();
-    assertThat(narrow.subList(0, 18)).noneMatch(build -> ProjectionPolicy.isSuperseded(build.part(), parts));
+    assertThat(narrow.subList(0, 18))
+        .noneMatch(build -> ProjectionPolicy.isSuperseded(build.part(), parts));
   }
 
   @Test
   void rebuildsOnlyThePartOfChangedFile() {
     runScan(0, 100, 0, 1);
     CopyPart first = runScan(0, 100, 0, 1).getFirst().part();
-    splits.set(0, new Split.File(FileSplit.ofFile("file-0", 1, 999_999, new DeletionVectorLocation("deletes", 4, 40, 1))));
+    splits.set(
+        0,
+        new Split.File(
+            FileSplit.ofFile(
+                "file-0", 1, 999_999, new DeletionVectorLocation("deletes", 4, 40, 1))));
     assertThat(new SnapshotFiles(splits).hasFilesOf(first)).isFalse();
     assertThat(countFiles(runScan(0, 100, 0, 1))).isEqualTo(first.files().size());
   }
@@ -108,7 +120,10 @@ final class ProjectionPolicyTest {
   void rebuildsOnlyBucketsWithoutReplica() {
     runScan(0, 4, 0, 1);
     CopyPart part = runScan(0, 4, 0, 1).getFirst().part();
-    parts.set(0, new HeldPart(part, BitSet.valueOf(new long[] {0b0001}), BitSet.valueOf(new long[] {0b0101}), 0));
+    parts.set(
+        0,
+        new HeldPart(
+            part, BitSet.valueOf(new long[] {0b0001}), BitSet.valueOf(new long[] {0b0101}), 0));
     assertThat(runScan(0, 4, 0, 1))
         .singleElement()
         .satisfies(build -> {
@@ -122,7 +137,8 @@ final class ProjectionPolicyTest {
     runScan(0, 4, 0, 1);
     runScan(0, 4, 0, 1);
     assertThat(ProjectionPolicy.chooseBucketCount(parts, 8 * BUCKET_COUNT)).isEqualTo(BUCKET_COUNT);
-    assertThat(ProjectionPolicy.chooseBucketCount(parts, 16 * BUCKET_COUNT)).isEqualTo(16 * BUCKET_COUNT);
+    assertThat(ProjectionPolicy.chooseBucketCount(parts, 16 * BUCKET_COUNT))
+        .isEqualTo(16 * BUCKET_COUNT);
   }
 
   @Test
@@ -167,7 +183,11 @@ final class ProjectionPolicyTest {
     // The creation time of a part decides between equal ones.
     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
     List<BucketedCopy.Build> builds =
-        policy.chooseBuilds(scan, snapshot, parts, new ProjectionPolicy.Capacity(BUCKET_COUNT, _ -> true, 1, 4L << 30, limitBytes, 1));
+        policy.chooseBuilds(
+            scan,
+            snapshot,
+            parts,
+            new ProjectionPolicy.Capacity(BUCKET_COUNT, _ -> true, 1, 4L << 30, limitBytes, 1));
     BitSet allBuckets = new BitSet();
     allBuckets.set(0, BUCKET_COUNT);
     builds.forEach(build -> parts.add(new HeldPart(build.part(), allBuckets, allBuckets, 0)));

@@ -1,14 +1,10 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.stream.Collectors;
-import io.crossdock.plan.table.FileId;
-import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
-import io.crossdock.plan.scan.PlacementMap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
@@ -19,11 +15,12 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
-import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.MasterMessage.StartTasks;
@@ -31,12 +28,10 @@ import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
-import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.protocol.derived.CopyReport;
-import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
@@ -45,6 +40,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -229,7 +226,8 @@ final class CopyInputsTest {
     StartedTask reader = takeTasks(1).getFirst();
     scheduler.getCopyInventory().setParts(Map.of());
     reportMiss(reader, "base", 0);
-    assertThat(takeOnlyTask(0).listShuffledBuckets()).allMatch(buckets -> buckets.size() == PARTITION_COUNT);
+    assertThat(takeOnlyTask(0).listShuffledBuckets())
+        .allMatch(buckets -> buckets.size() == PARTITION_COUNT);
   }
 
   @Test
@@ -279,14 +277,17 @@ final class CopyInputsTest {
 
   private static CopyPart createPart(String path) {
     FileId file = FileIds.computeId(((Split.File) createSplit(path)).file());
-    return new CopyPart(path, 0, "parcels", List.of(), List.of(), null, PARTITION_COUNT, List.of(file), 1000);
+    return new CopyPart(
+        path, 0, "parcels", List.of(), List.of(), null, PARTITION_COUNT, List.of(file), 1000);
   }
 
   private void reportBuckets(int workerIndex, Integer... buckets) {
     CopyReport.Holding holding = new CopyReport.Holding(List.of(buckets), 100);
     scheduler
         .getCopyInventory()
-        .applyReport(workers.get(workerIndex).identity, new CopyReport(Map.of("base", holding, "other", holding), 0));
+        .applyReport(
+            workers.get(workerIndex).identity,
+            new CopyReport(Map.of("base", holding, "other", holding), 0));
   }
 
   private RunningJob submitJob(Split... splits) {

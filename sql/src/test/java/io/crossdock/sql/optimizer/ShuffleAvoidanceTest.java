@@ -39,7 +39,8 @@ final class ShuffleAvoidanceTest {
     }
 
     @Override
-    public void recordDemand(TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes) {
+    public void recordDemand(
+        TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes) {
       demands.add(
           ((ScanSource.IcebergTable) scan.source()).name()
               + keys.stream().map(Column::name).toList());

@@ -1,6 +1,5 @@
 package io.crossdock.worker.context;
 
-import com.google.common.math.LongMath;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.S3Config;

@@ -1,32 +1,33 @@
 package io.crossdock.worker.derived;
 
-import io.crossdock.connectors.bucket.BucketStore.BucketId;
-import io.crossdock.connectors.cache.RangeRead;
-import io.crossdock.connectors.cache.ShardStore;
-import io.crossdock.connectors.cache.Blob;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.crossdock.connectors.bucket.BucketStore;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.rpc.Connection;
-import java.util.function.Consumer;
+import io.crossdock.connectors.bucket.BucketStore.BucketId;
+import io.crossdock.connectors.cache.Blob;
+import io.crossdock.connectors.cache.RangeRead;
+import io.crossdock.connectors.cache.Section;
+import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.protocol.derived.LiveParts;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Lane;
 import io.crossdock.storage.DeletedFiles;
+import io.crossdock.storage.IoClass;
 import java.time.Duration;
 import java.util.HashMap;
-import io.crossdock.storage.IoClass;
-import io.crossdock.rpc.Lane;
 import java.util.List;
-import io.crossdock.protocol.derived.LiveParts;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.crossdock.connectors.cache.Section;
 import java.util.Set;
-import com.google.common.collect.Sets;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The buckets of projections in a worker's {@link ShardStore}. Reports them to the masters, and
  * deletes those of the parts that the log lacks. Thread-safe.
@@ -52,7 +53,8 @@ public final class LocalBuckets implements BucketStore {
   }
 
   private static Section toSection(BucketId id, long sizeBytes) {
-    return Section.ofObject(id.getLocation(), sizeBytes, CopyPart.computePlacementHash(id.bucket(), id.bucketCount()));
+    return Section.ofObject(
+        id.getLocation(), sizeBytes, CopyPart.computePlacementHash(id.bucket(), id.bucketCount()));
   }
 
   @Override
@@ -61,7 +63,8 @@ public final class LocalBuckets implements BucketStore {
   }
 
   @Override
-  public CompletableFuture<?> readRanges(BucketId id, List<RangeRead> reads, IoClass ioClass, String jobId) {
+  public CompletableFuture<?> readRanges(
+      BucketId id, List<RangeRead> reads, IoClass ioClass, String jobId) {
     return store.readRanges(toSection(id, Blob.UNKNOWN_SIZE), reads, ioClass, jobId);
   }
 
@@ -88,7 +91,9 @@ public final class LocalBuckets implements BucketStore {
     }
   }
 
-  /** Sends each master the changes that it does not know, and deletes unknown parts. Never blocks. */
+  /**
+   * Sends each master the changes that it does not know, and deletes unknown parts. Never blocks.
+   */
   public synchronized void reportBuckets(List<Connection> masters) {
     updateHoldings();
     deleteUnknownParts();
@@ -119,14 +124,18 @@ public final class LocalBuckets implements BucketStore {
       String location = object.blob().location();
       int separator = location.lastIndexOf('/');
       sizesByPartId
-          .computeIfAbsent(location.substring(Blob.DERIVED_PREFIX.length(), separator), _ -> new TreeMap<>())
+          .computeIfAbsent(
+              location.substring(Blob.DERIVED_PREFIX.length(), separator), _ -> new TreeMap<>())
           .put(Integer.parseInt(location.substring(separator + 1)), object.blob().sizeBytes());
     }
     holdings =
         new HashMap<>(
             Maps.transformValues(
                 sizesByPartId,
-                sizes -> new CopyReport.Holding(List.copyOf(sizes.keySet()), sizes.values().stream().mapToLong(Long::longValue).sum())));
+                sizes ->
+                    new CopyReport.Holding(
+                        List.copyOf(sizes.keySet()),
+                        sizes.values().stream().mapToLong(Long::longValue).sum())));
   }
 
   private void deleteUnknownParts() {
@@ -138,7 +147,9 @@ public final class LocalBuckets implements BucketStore {
     long nowNanos = System.nanoTime();
     deleteParts(
         unknownIds.stream()
-            .filter(id -> nowNanos - unknownSinceNanosByPartId.computeIfAbsent(id, _ -> nowNanos) > UNKNOWN_PART_TIMEOUT.toNanos())
+            .filter(id ->
+                nowNanos - unknownSinceNanosByPartId.computeIfAbsent(id, _ -> nowNanos)
+                    > UNKNOWN_PART_TIMEOUT.toNanos())
             .collect(Collectors.toSet()));
   }
 }

@@ -3,7 +3,6 @@ package io.crossdock.worker.derived;
 import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.protocol.derived.EntrySpec;
 import java.io.IOException;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One file of an {@link EntryStore}. */
@@ -45,5 +44,4 @@ sealed interface StoredEntry {
       file.deleteFile();
     }
   }
-
 }

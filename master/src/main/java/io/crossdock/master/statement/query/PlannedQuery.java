@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import java.util.function.Supplier;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The logical plan of the query within a statement. It can be distributed once.
@@ -147,17 +147,22 @@ public record PlannedQuery(
             (int) workers.stream().map(worker -> worker.address().host()).distinct().count(),
             disabledRewrites);
     ScanPlanner scanPlanner = scope.getScanPlanner();
-    Supplier<Optimizer> optimizer = () -> new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
+    Supplier<Optimizer> optimizer =
+        () -> new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
     if (!FeatureFlag.BUCKETED_COPIES.isEnabled()) {
       return optimizer.get().optimize(root);
     }
     CopyRequests copies = createCopyRequests(scope);
     DistributedPlan plan = optimizer.get().optimize(root, copies);
-    return isExecuted && copies.publishDemands() ? optimizer.get().optimize(root, createCopyRequests(scope)) : plan;
+    return isExecuted && copies.publishDemands()
+        ? optimizer.get().optimize(root, createCopyRequests(scope))
+        : plan;
   }
 
   private static CopyRequests createCopyRequests(StatementScope scope) {
     return new CopyRequests(
-        scope.services().derivedCatalog(), scope.getEvaluationContext(), scope.settings().getSizeEstimateFactor());
+        scope.services().derivedCatalog(),
+        scope.getEvaluationContext(),
+        scope.settings().getSizeEstimateFactor());
   }
 }

@@ -2,7 +2,6 @@ package io.crossdock.sql.optimizer.cost;
 
 import com.google.common.primitives.Doubles;
 import io.crossdock.plan.Column;
-import io.crossdock.plan.table.CopyPart;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import java.util.List;
 

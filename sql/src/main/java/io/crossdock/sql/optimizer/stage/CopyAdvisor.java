@@ -33,5 +33,6 @@ public interface CopyAdvisor {
    *
    * @param shuffledBytes an estimate of its shuffle without any copy
    */
-  void recordDemand(PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes);
+  void recordDemand(
+      PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes);
 }

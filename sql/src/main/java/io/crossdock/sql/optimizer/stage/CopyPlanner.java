@@ -110,7 +110,12 @@ final class CopyPlanner {
   }
 
   private void recordDemand(Candidate candidate) {
-    requireNonNull(advisor).recordDemand(candidate.scan(), candidate.keys(), candidate.coverage(), candidate.shuffledRows().rowCount() * candidate.shuffledRows().rowBytes());
+    requireNonNull(advisor)
+        .recordDemand(
+            candidate.scan(),
+            candidate.keys(),
+            candidate.coverage(),
+            candidate.shuffledRows().rowCount() * candidate.shuffledRows().rowBytes());
   }
 
   private Fragment readCopy(Fragment input, Candidate candidate, double minCoverage) {
@@ -165,8 +170,7 @@ final class CopyPlanner {
     if (coverage == null) {
       return null;
     }
-    Candidate candidate =
-        new Candidate(scan, keys, coverage, shuffledRows);
+    Candidate candidate = new Candidate(scan, keys, coverage, shuffledRows);
     return prefersCopy(candidate, shuffledRows) ? candidate : null;
   }
 

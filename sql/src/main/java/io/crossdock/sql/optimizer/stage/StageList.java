@@ -120,7 +120,8 @@ final class StageList {
       }
     }
     Map<Integer, Integer> copyPartitionCounts = new HashMap<>();
-    copiesByStageId.forEach((id, copy) -> copyPartitionCounts.put(findGroup(groupIds, id), copy.bucketCount()));
+    copiesByStageId.forEach(
+        (id, copy) -> copyPartitionCounts.put(findGroup(groupIds, id), copy.bucketCount()));
     copyPartitionCounts.forEach((groupId, count) -> groupPartitionCounts[groupId] = count);
     BitSet hashedGroups = new BitSet();
     for (int id = 0; id < entries.size(); id++) {
