@@ -27,6 +27,6 @@ public record CopyPart(
 
   /** The low bits are the bucket. The others spread the buckets once the shards are split. */
   public static long computePlacementHash(int bucket, int bucketCount) {
-    return bucket + (bucket * 0x9E3779B97F4A7C15L >>> Integer.SIZE) * bucketCount;
+    return bucket + ((bucket * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) * bucketCount;
   }
 }
