@@ -69,6 +69,7 @@ final class SharedTaskState implements AutoCloseable {
                   stage.root.getOutputTypes(),
                   message.stage().partitionCount(),
                   options);
+      writer.setRangeHolders(message.rangeHolders().get(message.stage().id()));
       output = new SharedSegment(writer, drivers);
     }
     return output;

@@ -87,6 +87,10 @@ public final class AggregationTable {
     return table.isIndexedDirectly();
   }
 
+  boolean internsValues() {
+    return table.internsValues();
+  }
+
   boolean hasCheapLookups() {
     return table.isIndexedDirectly() || table.hasSeenRuns();
   }
