@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -145,7 +146,7 @@ public final class CopyRequests implements CopyAdvisor {
     while (true) {
       CancellationCheck.throwIfCancelled();
       try {
-        return Uninterruptibles.getUninterruptibly(reply, CANCELLATION_CHECK_INTERVAL);
+        return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(reply, CANCELLATION_CHECK_INTERVAL));
       } catch (ExecutionException _) {
         return ProjectionBuilder.NO_BUILD;
       } catch (TimeoutException _) {
