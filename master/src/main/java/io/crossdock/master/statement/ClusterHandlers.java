@@ -75,6 +75,7 @@ final class ClusterHandlers {
     BackupWriter.Result result =
         BackupWriter.writeBackup(
             backup.location(),
+            backup.options(),
             context.config(),
             context.log(),
             context.pins(),

@@ -10,6 +10,7 @@ import io.crossdock.master.statement.authorization.StatementAuthorizer;
 import io.crossdock.master.statement.authorization.TableProcedures;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Redaction;
@@ -18,6 +19,7 @@ import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 
@@ -46,10 +48,27 @@ final class ProcedureHandlers {
       rewriteDataFiles(call, run);
       return MaterializedResult.ofCommand("CALL");
     }
+    boolean isAlone = !run.transaction().isExplicit() && !run.transaction().hasChanges();
     Procedures.findColumnErasure(call)
         .ifPresent(erasure -> {
           new RowErasure(erasure.tableName(), run).rewriteFiles();
           eraseDroppedColumns(erasure, run);
+          List<String> holders = ErasureHolders.listHolders(erasure.tableName(), run.scope());
+          if (holders.isEmpty()) {
+            return;
+          }
+          // The error rolls a transaction back, which can need the snapshots that would expire.
+          if (isAlone) {
+            commitSeparately(call, run);
+          }
+          throw new QueryException(
+              SqlState.OBJECT_IN_USE,
+              "%s, because %s"
+                  .formatted(
+                      isAlone
+                          ? "the snapshots have expired, but erased rows can remain"
+                          : "no snapshot has expired, and the erasure would be incomplete",
+                      String.join("; ", holders)));
         });
     return run.stageCommand(
         "CALL",
@@ -59,6 +78,21 @@ final class ProcedureHandlers {
                     run.writes()
                         .rewriteFiles(
                             run.parsed().sql(), rewrite, run.scope(), run.cancellation())));
+  }
+
+  private static void commitSeparately(Statement.Call expiry, StatementRun run) {
+    SqlTransaction transaction =
+        new SqlTransaction(run.getServices().context(), Instant.now(), null);
+    try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
+      StatementScope scope = run.scope().withTransaction(transaction.refreshView());
+      transaction.stageChange(
+          view -> StatementHandlers.authorizeStatement(expiry, scope.withTransaction(view)));
+      var _ = Procedures.stageCall(expiry, scope, transaction);
+      transaction.commit(run.cancellation());
+    } catch (RuntimeException e) {
+      transaction.rollBack(QueryException.from(e));
+      throw e;
+    }
   }
 
   private static void eraseDroppedColumns(ColumnErasure erasure, StatementRun run) {

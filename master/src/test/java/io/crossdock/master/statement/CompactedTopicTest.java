@@ -4,6 +4,7 @@ import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
@@ -68,6 +69,55 @@ class CompactedTopicTest {
       broker.compactRecords(1);
     });
     assertThat(runSql(session, "SELECT v FROM items")).containsExactlyInAnyOrder("10", "21");
+  }
+
+  @Test
+  void invalidEventFailsQueriesUnlessTheSourceSkipsIt() {
+    broker.appendChange("2", "{\"id\": 2, \"v\": \"secret\"}");
+    runSql(
+        session,
+        "CREATE SOURCE events (v int) WITH (%s); CREATE TABLE copied (v int)"
+            .formatted(broker.formatSourceOptions()));
+    for (String sql :
+        List.of(
+            "TABLE items",
+            "SELECT count(*) FROM events",
+            "CREATE TABLE loaded AS TABLE events",
+            "INSERT INTO copied SELECT v FROM items WHERE id = 1")) {
+      assertThatThrownBy(() -> runSql(session, sql))
+          .hasMessageContainingAll("offset 2 of partition 0", "secret", "on_invalid_event");
+    }
+    runSql(
+        session,
+        "CREATE VIEW first_item AS SELECT v FROM items WHERE id = 1; CREATE ROLE reader; GRANT SELECT ON first_item TO reader");
+    runSql(session, "SET ROLE reader");
+    assertThatThrownBy(() -> runSql(session, "TABLE first_item")).hasMessageNotContaining("secret");
+    runSql(session, "RESET ROLE; DROP VIEW first_item; DROP SOURCE events");
+
+    runSql(session, "ALTER SOURCE items SET (on_invalid_event = 'skip')");
+    assertThat(runSql(session, "SELECT v FROM items")).containsExactlyInAnyOrder("10", "20");
+  }
+
+  @Test
+  void numberOfDebeziumNeedsItsZoneOutsideUtc() throws IOException {
+    try (StubKafkaBroker changes = new StubKafkaBroker()) {
+      changes.appendChange("1", "{\"op\": \"c\", \"after\": {\"at\": 1773568800000}}");
+      String create =
+          "CREATE SOURCE changes (id int PRIMARY KEY%%s) WITH (%s, envelope = 'debezium', timestamp_unit = 'milliseconds')"
+              .formatted(changes.formatSourceOptions());
+      String addColumn = "ALTER SOURCE changes ADD COLUMN at timestamptz";
+      runSql(session, "SET TimeZone = 'Europe/Berlin'");
+      assertSqlState(session, create.formatted(", at timestamptz"), "22023");
+      runSql(session, create.formatted(""));
+      assertSqlState(session, addColumn, "22023");
+
+      String query = "SELECT (at AT TIME ZONE 'UTC')::text FROM changes";
+      runSql(session, "ALTER SOURCE changes SET (numeric_time_zone = 'UTC');" + addColumn);
+      assertThat(runSql(session, query)).containsExactly("2026-03-15 10:00:00");
+      runSql(session, "ALTER SOURCE changes SET (numeric_time_zone = 'Asia/Tokyo')");
+      assertThat(runSql(session, query)).containsExactly("2026-03-15 01:00:00");
+      runSql(session, "DROP SOURCE changes");
+    }
   }
 
   @Test

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,13 +84,19 @@ class ErrorTableDeletionTest {
     waitForErrors("last");
   }
 
-  @Test
-  @ExpectedFailure("the reasons after the erasure")
-  void erasureOfALookedUpTableCoversTheReasonsThatQuoteIt() {
-    runSql(session, "CREATE TABLE people AS SELECT 7 AS id, 'zoe@example.com' AS code");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "code::int FROM events JOIN people USING (id)",
+        "(code || id)::date FROM events JOIN people USING (id)",
+        "make_date(pin + id, 13, 1) FROM events JOIN people USING (id)",
+        "pin FROM events e JOIN people p ON p.code::int = e.id"
+      })
+  void erasureOfALookedUpTableCoversTheReasonsThatQuoteIt(String query) {
     runSql(
         session,
-        "CREATE MATERIALIZED VIEW output AS SELECT code::int FROM events JOIN people USING (id)");
+        "CREATE TABLE people (id, code, pin) AS VALUES (7, 'zoe@example.com', 4710), (8, '9', 0)");
+    runSql(session, "CREATE MATERIALIZED VIEW output AS SELECT " + query);
     broker.appendEvents(7);
     waitUntil(() -> runSql(session, "TABLE output_errors").size() == 1);
     runSql(session, "DELETE FROM people");
@@ -100,7 +105,7 @@ class ErrorTableDeletionTest {
     waitUntil(() -> runSql(session, "TABLE output_errors").size() == 2);
     assertThat(runSql(session, "SELECT reason FROM output_errors"))
         .as("the reasons after the erasure")
-        .noneMatch(reason -> reason.contains("zoe@example.com"));
+        .noneMatch(reason -> reason.contains("zoe") || reason.contains("471"));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.decorrelation.ElementOrder;
 import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.decorrelation.PartialFunctions;
 import io.crossdock.sql.syntax.Construct;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -147,11 +148,17 @@ final class PlanBuilder {
       return folded;
     }
     return computeColumn(
-        filter == null || !FunctionRegistry.canFail(folded)
+        filter == null || !(FunctionRegistry.canFail(folded) || readsPartialColumn(folded))
             ? folded
             : new Expression.Case(
                 List.of(new Expression.When(filter, folded)),
                 Expression.Literal.ofNull(folded.type())));
+  }
+
+  /** The optimizer computes such a column of a subquery only for the rows that select it. */
+  private boolean readsPartialColumn(Expression value) {
+    return !context.resolver.isStreaming()
+        && PartialFunctions.computesAny(input, Expressions.findColumns(value));
   }
 
   List<SortKey> computeSortKeys(List<Expression> values, List<Construct.SortOrder> orders) {

@@ -22,6 +22,7 @@ import io.crossdock.sql.optimizer.rule.JoinRangeInference;
 import io.crossdock.sql.optimizer.rule.LimitPushdown;
 import io.crossdock.sql.optimizer.rule.MarkBuildReducer;
 import io.crossdock.sql.optimizer.rule.MetadataRewriter;
+import io.crossdock.sql.optimizer.rule.PartialFunctionPullUp;
 import io.crossdock.sql.optimizer.rule.PercentileRewriter;
 import io.crossdock.sql.optimizer.rule.PredicatePushdown;
 import io.crossdock.sql.optimizer.rule.TableWriteSorter;
@@ -92,6 +93,7 @@ public final class Optimizer {
   private PlanNode rewritePlan(
       PlanNode plan, CardinalityEstimator estimator, StagePlanner stagePlanner) {
     PlanNode result = CatalogRowPruner.prunePlan(pushPredicates(plan), context);
+    result = PartialFunctionPullUp.rewritePlan(result);
     if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
       result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
     }

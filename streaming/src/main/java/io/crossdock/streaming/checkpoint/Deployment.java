@@ -132,6 +132,7 @@ record Deployment(
   /** Returns the part of each worker. */
   List<StreamCommand.Deploy> buildCommands(
       DeploymentStart start,
+      boolean isAttached,
       Map<String, Integer> firstReaderIndexes,
       CheckpointInterval interval,
       @Nullable String packPrefix) {
@@ -142,6 +143,7 @@ record Deployment(
         .mapToObj(index ->
             new StreamCommand.Deploy(
                 id,
+                isAttached,
                 sources,
                 Map.copyOf(Maps.filterKeys(firstReaderIndexes, sources::containsKey)),
                 workers,

@@ -48,6 +48,9 @@ final class SourceTask extends StreamTask {
    */
   private static final Duration MAX_BARRIER_DELAY = Duration.ofSeconds(1);
 
+  /** A barrier waits this long for attached members to reach the same offsets. */
+  private static final Duration MAX_CATCH_UP_WAIT = Duration.ofSeconds(5);
+
   private static final long SPLIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SourceTasks tasks;
@@ -73,6 +76,7 @@ final class SourceTask extends StreamTask {
   private long eventCount;
   private long recordMillis = -1;
   private long splitCheckNanos = System.nanoTime();
+  private CompletableFuture<Boolean> catchUpTimer = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> splitTimer = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> barrierTimer = CompletableFuture.completedFuture(true);
 
@@ -235,12 +239,26 @@ final class SourceTask extends StreamTask {
       delayBarrier(
           CompletableFuture.anyOf(reader.getStartFuture(), startTimer(MAX_LOAD_WAIT.toNanos())));
     }
+    if (catchUpTimer.isDone() && !haveEqualPositions()) {
+      catchUpTimer = startTimer(MAX_CATCH_UP_WAIT.toNanos());
+      delayBarrier(catchUpTimer);
+    }
     for (Subscription member : members) {
       if (!member.hasStartedInterval()) {
         addIntervalStart(member, member.getDeployment().getDeploy().interval());
         busyMembers.add(member);
       }
     }
+  }
+
+  private boolean haveEqualPositions() {
+    return members.stream()
+            .filter(member -> member.getDeployment().isAttached())
+            .map(SourceTask::getPosition)
+            .distinct()
+            .limit(2)
+            .count()
+        < 2;
   }
 
   /** Starts the barriers of the members without steps. */
@@ -294,6 +312,10 @@ final class SourceTask extends StreamTask {
 
   /** Requires that no member has a step. */
   private boolean continueReading(List<CompletableFuture<?>> blockers) {
+    if (!catchUpTimer.isDone() && haveEqualPositions()) {
+      catchUpTimer.complete(true);
+      return true;
+    }
     if (hasPassedBarrier) {
       hasPassedBarrier = false;
       tasks.setMonitoredPartitions(
@@ -519,7 +541,7 @@ final class SourceTask extends StreamTask {
     barrierTimer = CompletableFuture.allOf(barrierTimer, future);
   }
 
-  private static CompletableFuture<?> startTimer(long nanos) {
+  private static CompletableFuture<Boolean> startTimer(long nanos) {
     return new CompletableFuture<Boolean>().completeOnTimeout(true, nanos, TimeUnit.NANOSECONDS);
   }
 

@@ -20,8 +20,11 @@ import io.crossdock.metastore.stream.ErasureRequest;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.OutputCounters;
+import io.crossdock.metastore.stream.PlanDefect;
+import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
+import io.crossdock.metastore.stream.SourceSchemas;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
@@ -150,6 +153,10 @@ final class StreamStatements {
       }
       case Statement.ResumeJob resume -> {
         StreamOutput output = getJob(resume.name());
+        if (!resume.isForced()) {
+          PlanDefect.checkAbsent(transaction, output);
+        }
+        PlanDefect.removeDefect(transaction, output.getId());
         if (output.isTableSink()) {
           history.resumeSink(output);
         }
@@ -217,6 +224,7 @@ final class StreamStatements {
           creator.replaceSink(previous, create, table, getTable(previous.errorTableId()));
       history.continueSink(previous, sink.spec().plan(), table, create.options());
       discardUncommittedFiles(previous);
+      PlanDefect.removeDefect(transaction, previous.getId());
       putOutput(sink);
     }
   }
@@ -224,7 +232,9 @@ final class StreamStatements {
   private void addSourceColumn(QualifiedName name, Statement.ColumnDefinition column) {
     String sourceId = getRelation(name, ObjectKind.SOURCE).id();
     SourceDefinition source = transaction.get(StreamCatalog.SOURCES, sourceId).orElseThrow();
-    StreamJobs.updateSource(transaction, sourceId, SourceDeclarations.addColumn(source, column));
+    SourceDefinition changed = SourceDeclarations.addColumn(source, column);
+    StreamOptions.checkNumericTimeZone(changed);
+    StreamJobs.updateSource(transaction, sourceId, changed);
   }
 
   private void setSourceOptions(QualifiedName name, Map<String, String> changes) {
@@ -240,7 +250,12 @@ final class StreamStatements {
     StreamOutput output = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
     OutputSpec spec = output.spec();
     int keyGroupCount = StreamOptions.getKeyGroupCount(changes, spec.plan(), spec.keyGroupCount());
+    boolean isFirstChange =
+        !transaction.listWrittenKeys(StreamCatalog.OUTPUTS).contains(output.getId());
     putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
+    if (isFirstChange) {
+      Rescale.recordRescale(transaction, output.getId());
+    }
   }
 
   private void dropObject(Statement.Drop drop, QualifiedName name) {
@@ -268,6 +283,7 @@ final class StreamStatements {
         "source " + source.name(), spec -> spec.sourceIds().contains(source.id()), isCascade);
     Relations.dropRelation(transaction, source);
     transaction.remove(StreamCatalog.SOURCES, source.id());
+    transaction.remove(SourceSchemas.KEYSPACE, source.id());
     removeJob(source.id());
   }
 
@@ -315,7 +331,12 @@ final class StreamStatements {
     }
     StreamOutput output = transaction.get(StreamCatalog.OUTPUTS, target.getId()).orElseThrow();
     discardUncommittedFiles(output);
-
+    if (output.sinkName() != null && !isForced) {
+      PendingRows.checkAbsent(transaction.getSnapshot(), output);
+      if (!output.isTableSink()) {
+        staged.getPublicationWait().checkPublished(transaction.getSnapshot(), output);
+      }
+    }
     for (Keyspace<?> keyspace : List.of(StreamCatalog.STATE_FILES, StreamCatalog.RANGES)) {
       StreamCatalog.listState(transaction.getSnapshot(), keyspace, output.getId())
           .keySet()
@@ -347,6 +368,7 @@ final class StreamStatements {
     transaction.remove(StreamCatalog.WATERMARKS, StreamCatalog.buildEventTimeKey(output.getId()));
     StreamCatalog.removeSyncTimes(transaction, output.getId());
     transaction.remove(StreamCatalog.HIGHEST_CLOCKS, output.getId());
+    PlanDefect.removeDefect(transaction, output.getId());
     if (transaction.get(ErasureRequest.KEYSPACE, output.getId()).isPresent()) {
       transaction.remove(ErasureRequest.KEYSPACE, output.getId());
     }
@@ -355,37 +377,27 @@ final class StreamStatements {
     }
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     transaction.remove(OutputCounters.KEYSPACE, output.getId());
+    Rescale.removeRescale(transaction, output.getId());
     StreamJobs.regroupOutputs(transaction);
     if (output.spec().plan().readsOnlyTables()) {
       removeJob(output.getId());
     }
   }
 
-  /** Discards a dropped sink's earlier messages and its error rows only if {@code isForced}. */
+  /** Discards a dropped sink's error rows only if {@code isForced}. */
   private void releaseSink(StreamOutput sink, boolean isForced) {
     QualifiedName name = requireNonNull(sink.sinkName());
     boolean hasMessages = !Outbox.listBatches(transaction.getSnapshot(), sink.getId()).isEmpty();
     if (sink.isTableSink()) {
       history.stopSink(sink);
     } else {
-      if (!isForced) {
-        staged.getPublicationWait().checkPublished(transaction.getSnapshot(), sink);
-        if (hasMessages) {
-          staged.addNotice(
-              context,
-              "sink %s has committed messages since this statement started, which are discarded, so no sink can resume it; PAUSE JOB before a drop avoids that"
-                  .formatted(name));
-        }
-      }
       Outbox.removeBatches(transaction, sink.getId(), Long.MAX_VALUE);
       Outbox.removeProgress(transaction, sink.getId());
     }
     new DroppedSinkRecorder(transaction).recordDrop(sink, hasMessages);
     if (!sink.spec().plan().readsOnlyEvents()) {
       staged.addNotice(
-          context,
-          "sink %s has state or reads a view, so no sink can resume it, and the rows that it has not written yet are discarded"
-              .formatted(name));
+          context, "sink %s has state or reads a view, so no sink can resume it".formatted(name));
     }
     Relation errorTable = getTable(sink.errorTableId());
     DroppedErrorTables errorTables = new DroppedErrorTables(master.tableStore(), transaction);
@@ -483,6 +495,7 @@ final class StreamStatements {
   }
 
   private void skipMissingOffsets(SourceInput input) {
+    transaction.remove(SourceSchemas.KEYSPACE, input.sourceId());
     SourceOffsets offsets = StreamCatalog.getOffsets(transaction, input);
     SourceDefinition source =
         transaction.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow();
@@ -536,6 +549,7 @@ final class StreamStatements {
   private void putOutput(StreamOutput output) {
     FailedJoins.cancelResume(transaction, output.tableId());
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
+    Rescale.removeRescale(transaction, output.getId());
     transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
   }
 
