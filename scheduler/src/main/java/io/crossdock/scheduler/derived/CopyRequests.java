@@ -146,7 +146,8 @@ public final class CopyRequests implements CopyAdvisor {
     while (true) {
       CancellationCheck.throwIfCancelled();
       try {
-        return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(reply, CANCELLATION_CHECK_INTERVAL));
+        return Objects.requireNonNull(
+            Uninterruptibles.getUninterruptibly(reply, CANCELLATION_CHECK_INTERVAL));
       } catch (ExecutionException _) {
         return ProjectionBuilder.NO_BUILD;
       } catch (TimeoutException _) {
