@@ -131,6 +131,8 @@ public final class JobRegistry {
     private @Nullable QueryException cancellationError;
     private boolean isCommitting;
     private boolean isStep;
+    private int executionCount = 1;
+    private volatile JobCounters replacedCounters = JobCounters.ZERO;
 
     private TrackedJob(
         String jobId,
@@ -183,11 +185,23 @@ public final class JobRegistry {
         DemandQueue.Permit granted = waitForPermit(demandQueue.requestPermit(userName, demand));
         waitMillis(DEMAND_PROPAGATION_MILLIS);
         if (granted.isAloneOnDisk()) {
-          return submitJob(jobId + ".2", failed.getPlan(), granted);
+          return submitJob(jobId + "." + ++executionCount, failed.getPlan(), granted);
         }
         granted.close();
         waitMillis(ThreadLocalRandom.current().nextLong(4 * DEMAND_PROPAGATION_MILLIS));
       }
+    }
+
+    /** Stops {@code previous}, and runs {@code newPlan} under the same admission. Can block. */
+    public RunningJob restartWithPlan(RunningJob previous, JobPlan newPlan) {
+      running = null;
+      previous.release();
+      replacedCounters = replacedCounters.addCounters(previous.getCounters());
+      Optional.ofNullable(demandPermit).ifPresent(DemandQueue.Permit::close);
+      return submitJob(
+          jobId + "." + ++executionCount,
+          newPlan,
+          waitForPermit(requestResources(newPlan, workloadClass, userName)));
     }
 
     private void waitMillis(long durationMillis) {
@@ -220,7 +234,9 @@ public final class JobRegistry {
       // A client that reads its result slowly, or not at all, does not keep other jobs queued.
       CompletableFuture.anyOf(job.getCompletion(), job.getFirstClientWait())
           .whenComplete((_, _) -> {
-            permit.close();
+            if (running == job) {
+              permit.close();
+            }
             granted.close();
           });
       return job;
@@ -313,7 +329,7 @@ public final class JobRegistry {
           submittedAt,
           Duration.between(submittedAt, Objects.requireNonNullElse(startedAt, now)).toMillis(),
           Duration.between(submittedAt, now).toMillis(),
-          job == null ? JobCounters.ZERO : job.getCounters(),
+          job == null ? replacedCounters : replacedCounters.addCounters(job.getCounters()),
           roleId,
           tableKeys);
     }
@@ -442,7 +458,8 @@ public final class JobRegistry {
     RunQueries run = RunQueries.CURRENT.isBound() ? RunQueries.CURRENT.get() : null;
     Optional<String> statementId = history.findStatementId(cancellation);
     Optional<String> prefix = run == null ? statementId : Optional.of(run.runId);
-    String executionId = prefix.map(id -> id + "." + jobId).orElse(jobId);
+    String executionId =
+        prefix.filter(id -> !id.equals(jobId)).map(id -> id + "." + jobId).orElse(jobId);
     TrackedJob job =
         new TrackedJob(
             executionId,
@@ -460,6 +477,11 @@ public final class JobRegistry {
       run.latest = job;
     }
     return job;
+  }
+
+  /** Returns the id of the row that {@link #trackPlanning} has added, which no job has had yet. */
+  public Optional<String> findStatementId(Cancellation cancellation) {
+    return history.findStatementId(cancellation);
   }
 
   /** Lists a query that has failed outside a job, unless one of its jobs reports the outcome. */

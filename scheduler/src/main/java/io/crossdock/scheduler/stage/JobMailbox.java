@@ -10,6 +10,7 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,8 @@ final class JobMailbox implements RunningJob {
   private final BiConsumer<JobMailbox, JobCoordinator> endListener;
   private final Queue<Consumer<JobCoordinator>> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private Map<Integer, Long> watchedRowLimits = Map.of();
+  private CompletableFuture<Integer> oversizedStageId = new CompletableFuture<>();
 
   /** Fair, so that a cancellation or a summary waits for one update and not for an empty queue. */
   private final ReentrantLock lock = new ReentrantLock(true);
@@ -127,6 +130,7 @@ final class JobMailbox implements RunningJob {
           events.remove().accept(job);
         }
         job.updateStages();
+        checkOutputSizes();
       } catch (RuntimeException | AssertionError | StackOverflowError e) {
         LOGGER.error("The coordinator of job {} failed", getSpec().jobId(), e);
         job.endJob(QueryException.from(e), true);
@@ -143,6 +147,24 @@ final class JobMailbox implements RunningJob {
     if (job.isEnded()) {
       events.clear();
     }
+  }
+
+  private void checkOutputSizes() {
+    watchedRowLimits.forEach((stageId, limit) -> {
+      if (job.getStatistics().countOutputRows(stageId) > limit) {
+        oversizedStageId.complete(stageId);
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<Integer> watchOutputSizes(Map<Integer, Long> rowLimits) {
+    CompletableFuture<Integer> stageId = new CompletableFuture<>();
+    postEvent(_ -> {
+      watchedRowLimits = rowLimits;
+      oversizedStageId = stageId;
+    });
+    return stageId;
   }
 
   private <T> T callLocked(Supplier<T> action) {

@@ -46,6 +46,10 @@ final class JobStatistics {
     return cpuNanos;
   }
 
+  long countOutputRows(int stageId) {
+    return stageMetrics.get(stageId).outputRowCount();
+  }
+
   List<StageMetrics> getStageMetrics() {
     return List.copyOf(stageMetrics);
   }

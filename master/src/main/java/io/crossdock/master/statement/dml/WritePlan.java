@@ -10,6 +10,7 @@ import io.crossdock.master.statement.ddl.CatalogStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
+import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.Keyspace;
@@ -43,6 +44,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +113,7 @@ public record WritePlan(
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation) {
-    return planWrite(writeId, parsed, parameters, scope, cancellation, _ -> {});
+    return planWrite(writeId, parsed, parameters, scope, cancellation, _ -> {}, new Replanner());
   }
 
   /** {@code jobListener} receives the plan of each query that runs during the planning. */
@@ -121,7 +123,8 @@ public record WritePlan(
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation,
-      Consumer<DistributedPlan> jobListener) {
+      Consumer<DistributedPlan> jobListener,
+      Replanner replanner) {
     Statement statement = parsed.statement();
     new StatementAuthorizer(scope).checkWrite(statement);
 
@@ -133,6 +136,7 @@ public record WritePlan(
               scope.getWritableTable(copy.table()),
               CopyStatements.planRows(copy, scope),
               null,
+              replanner,
               scope));
     }
 
@@ -147,6 +151,7 @@ public record WritePlan(
               scope.getChangedTable(change),
               PlannedQuery.planStatement(change, parameters, queryScope).orElseThrow(),
               change.command(),
+              replanner,
               queryScope));
     }
     if (statement instanceof Statement.Insert insert) {
@@ -160,6 +165,7 @@ public record WritePlan(
               table,
               query,
               null,
+              replanner,
               queryScope));
     }
 
@@ -176,7 +182,7 @@ public record WritePlan(
             ? Mode.CREATE_OR_REPLACE
             : create.ifNotExists() ? Mode.CREATE_IF_NOT_EXISTS : Mode.CREATE;
     try {
-      return Optional.of(buildPlan(writeId, mode, table, query, null, queryScope));
+      return Optional.of(buildPlan(writeId, mode, table, query, null, replanner, queryScope));
     } catch (RuntimeException e) {
       scope
           .services()
@@ -192,8 +198,9 @@ public record WritePlan(
       String writeId,
       Mode mode,
       Relation table,
-      PlannedQuery query,
+      PlannedQuery unrestricted,
       Statement.@Nullable RowCommand rowCommand,
+      Replanner replanner,
       StatementScope scope) {
     String location = requireNonNull(table.metadataLocation());
     // The write m-1-2-3 of master m-1 must not use the directory of checkpoint 3 of the sink m-1-2.
@@ -204,6 +211,7 @@ public record WritePlan(
             .tableStore()
             .loadTable(location)
             .createWriteTarget(writeId + ".write");
+    PlannedQuery query = unrestricted.restrictScans(scope);
     PlanNode input = query.logical().root();
     PlanEvaluator evaluator = scope.planEvaluator();
     String replacedLocation =
@@ -215,12 +223,16 @@ public record WritePlan(
     String readLocation = Objects.requireNonNullElse(replacedLocation, location);
     boolean hasAllScans = evaluator == null || !evaluator.hasScanned(readLocation);
     boolean readsTable = !hasAllScans || !RowChangePlanner.listScans(input, readLocation).isEmpty();
-    JobPlan job =
-        rowCommand != null
-            ? RowChangePlanner.planJob(query, target, scope)
-            : scope.resolveSplits(
-                query.distribute(
-                    new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope));
+    PlanNode write =
+        rowCommand == null
+            ? new PlanNode.TableWrite(input, target, input.getOutputColumns())
+            : RowChangePlanner.createWrite(input, target);
+    Function<DistributedPlan, JobPlan> resolver =
+        plan ->
+            rowCommand == null
+                ? scope.resolveSplits(plan)
+                : RowChangePlanner.restrictSplits(scope.resolveSplits(plan));
+    JobPlan job = resolver.apply(replanner.distribute(query, write, scope, resolver));
     return new WritePlan(
         FORMAT_VERSION,
         writeId,
