@@ -11,11 +11,13 @@ import io.crossdock.master.session.Session;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStores;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -164,6 +166,11 @@ final class FileLoadTest {
     for (String content : List.of(misspelt, "[" + misspelt + "]")) {
       assertRefused(copy.formatted("", writeFile(content)), "line 1", "wieght", "\"weight\"");
     }
+    Path compressed = directory.resolve("parcels.json.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+      output.write(("{\"id\":0}\n" + misspelt).getBytes(ISO_8859_1));
+    }
+    assertRefused(copy.formatted("", compressed), "line 2", "wieght");
     runSql(session, copy.formatted("(id)", writeFile(misspelt)));
     runSql(session, copy.formatted("", writeFile("{\"id\":2}\n")));
     runSql(session, copy.formatted("", writeFile(misspelt + "{\"Weight\":3}\n")));
