@@ -184,7 +184,7 @@ final class LayoutChooser {
                     sizer.getDriversPerTask()));
     if (run.copyInputs != null) {
       if (splitLayout.isEmpty()) {
-        return run.copyInputs.createLayout(driversPerTask);
+        return run.copyInputs.createLayout(job, workers);
       }
       run.copyInputs.disableCopies();
     }
