@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.derived;
 
+import java.util.Objects;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
@@ -29,7 +30,7 @@ public final class DerivedCatalog implements AutoCloseable {
   /** Workers report their buckets with each heartbeat. */
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final int BYTES_PER_FILE = 360;
+  private static final int BYTES_PER_FILE = 400;
 
   /** An eighth of the heap, so that 3 GB hold a snapshot of a million files. */
   private static final long MAX_CACHED_FILE_COUNT =
@@ -45,6 +46,9 @@ public final class DerivedCatalog implements AutoCloseable {
   private final PartRegistry registry;
   private final ProjectionBuilder builder;
   private final Cache<ScanSource, SnapshotFiles> snapshots = createSnapshotCache();
+
+  /** By table name, the index that was built last, while {@link #snapshots} has it. */
+  private final Cache<String, FileIndex> lastIndexes = Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   /** {@code peers} supplies the connections to the other masters. */
   public DerivedCatalog(
@@ -89,7 +93,7 @@ public final class DerivedCatalog implements AutoCloseable {
     return Caffeine.newBuilder()
         .executor(Runnable::run)
         .maximumWeight(MAX_CACHED_FILE_COUNT)
-        .<K, SnapshotFiles>weigher((_, files) -> files.rowCountsByFile.size() + 1)
+        .<K, SnapshotFiles>weigher((_, files) -> files.index.countFiles() + 1)
         .expireAfterAccess(Duration.ofMinutes(5))
         .build();
   }
@@ -98,7 +102,12 @@ public final class DerivedCatalog implements AutoCloseable {
   SnapshotFiles getSnapshotFiles(ScanSource source, List<Split> scannedSplits) {
     SnapshotFiles files = snapshots.getIfPresent(source);
     if (files == null || scannedSplits.stream().anyMatch(files::isOutdatedBy)) {
-      files = new SnapshotFiles(tables.planSplits(PlanNode.TableScan.of(0, source, List.of())));
+      String name = source instanceof ScanSource.IcebergTable table ? table.name() : "";
+      FileIndex index =
+          Objects.requireNonNullElse(lastIndexes.getIfPresent(name), FileIndex.EMPTY)
+              .createSuccessor(tables.planInput(PlanNode.TableScan.of(0, source, List.of())));
+      lastIndexes.put(name, index);
+      files = new SnapshotFiles(index);
       snapshots.put(source, files);
     }
     return files;

@@ -82,7 +82,7 @@ final class ProjectionPolicy {
         SnapshotFiles snapshot) {
       Set<FileId> requested =
           2 * snapshot.countRows(files) >= snapshot.rowCount
-              ? snapshot.rowCountsByFile.keySet()
+              ? snapshot.listAllFiles()
               : files;
       long[] pathHashes = requested.stream().mapToLong(FileId::pathHash).sorted().toArray();
       return new Scan(statementId, columns, pathHashes, runColumns, System.currentTimeMillis());
@@ -169,7 +169,7 @@ final class ProjectionPolicy {
    */
   List<BucketedCopy.Build> chooseBuilds(
       Scan scan, SnapshotFiles snapshot, List<HeldPart> parts, Capacity capacity) {
-    List<FileId> files = snapshot.rowCountsByFile.keySet().stream().filter(scan::hasFile).toList();
+    List<FileId> files = snapshot.listAllFiles().stream().filter(scan::hasFile).toList();
     List<HeldPart> keyParts =
         parts.stream()
             .filter(held ->

@@ -1,5 +1,9 @@
 package io.crossdock.scheduler.derived;
 
+import io.crossdock.plan.scan.ScanInput;
+import java.util.function.Supplier;
+import java.util.LinkedHashSet;
+import com.google.common.base.Suppliers;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.plan.table.FileId;
@@ -23,42 +27,40 @@ import org.jspecify.annotations.Nullable;
 
 /** The data files of one table snapshot, and the parts that are valid for it. Immutable. */
 final class SnapshotFiles {
-  /** In the order in which the files were added. */
-  final Map<FileId, Long> rowCountsByFile = new LinkedHashMap<>();
-
+  final FileIndex index;
   final long rowCount;
-  private final Map<String, FileId> idsByPath = new HashMap<>();
-
-  /**
-   * The only part of an id that can change within a snapshot, if an adopted file is overwritten.
-   */
-  private final Map<String, Long> contentVersionsByPath = new HashMap<>();
+  private final Supplier<Set<FileId>> allFiles;
 
   SnapshotFiles(List<Split> splits) {
-    EntryRequests.listFiles(splits).stream()
-        .sorted(
-            Comparator.comparingLong(file -> Objects.requireNonNullElse(file.sequenceNumber(), 0L)))
-        .forEachOrdered(file -> {
-          FileId id = FileIds.computeId(file);
-          idsByPath.put(file.path(), id);
-          contentVersionsByPath.put(file.path(), file.contentVersion());
-          rowCountsByFile.put(id, file.rowCount());
-        });
-    rowCount = countRows(rowCountsByFile.keySet());
+    this(FileIndex.EMPTY.createSuccessor(ScanInput.ofSplits(splits)));
+  }
+
+  SnapshotFiles(FileIndex index) {
+    this.index = index;
+    rowCount = index.countRows();
+    allFiles = Suppliers.memoize(() -> new LinkedHashSet<>(index.listIds()));
+  }
+
+  /** Returns the files in the order in which they were added. The first call visits all of them. */
+  Set<FileId> listAllFiles() {
+    return allFiles.get();
   }
 
   /**
    * Returns whether {@code split} has another content version than its file had in this listing.
+   * That is the only part of an id that can change within a snapshot, if an adopted file is overwritten.
    */
   boolean isOutdatedBy(Split split) {
     FileSplit file = ((Split.File) split).file();
-    return contentVersionsByPath.getOrDefault(file.path(), file.contentVersion())
-        != file.contentVersion();
+    FileIndex.IndexedFile listed = index.findFile(file.path());
+    return listed != null && listed.contentVersion() != file.contentVersion();
   }
 
   /** Returns null for an overwritten file, and for all files of a table that lists a file twice. */
   @Nullable FileId findFile(Split split) {
-    return isOutdatedBy(split) ? null : idsByPath.get(((Split.File) split).file().path());
+    FileSplit file = ((Split.File) split).file();
+    FileIndex.IndexedFile listed = index.findFile(file.path());
+    return listed != null && listed.contentVersion() == file.contentVersion() ? listed.id() : null;
   }
 
   Set<FileId> listFiles(List<Split> splits) {
@@ -66,11 +68,11 @@ final class SnapshotFiles {
   }
 
   long countRows(Collection<FileId> files) {
-    return files.stream().mapToLong(file -> rowCountsByFile.getOrDefault(file, 0L)).sum();
+    return files.stream().map(index::findFile).filter(Objects::nonNull).mapToLong(FileIndex.IndexedFile::rowCount).sum();
   }
 
   boolean hasFilesOf(CopyPart part) {
-    return rowCountsByFile.keySet().containsAll(part.files());
+    return part.files().stream().allMatch(id -> index.findFile(id) != null);
   }
 
   long countRows(CopyPart part, Set<FileId> scannedFiles) {
