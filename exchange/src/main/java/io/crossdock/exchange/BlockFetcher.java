@@ -287,8 +287,7 @@ final class BlockFetcher {
               options.firstPartition(),
               options.endPartition(),
               options.blockNumbers(),
-              getNextPageBytes(),
-              options.ioClass());
+              getNextPageBytes(), options.ioClass(), options.partitions());
       Request request = new Request(message, queue, cursors);
       pendingRequests.add(request);
       requestedBytes += message.maxBytes();

@@ -99,10 +99,11 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
         return Outcome.WOULD_BLOCK;
       }
       int[] blockNumbers = request.blockNumbers();
+      int[] partitions = request.partitions();
       SegmentIndex index =
-          blockNumbers == null
-              ? fullIndex
-              : fullIndex.selectFrames(request.firstPartition(), blockNumbers);
+          blockNumbers != null
+              ? fullIndex.selectFrames(request.firstPartition(), blockNumbers)
+              : partitions != null ? fullIndex.selectPartitions(partitions) : fullIndex;
       int first =
           index.findFirstFrame(request.firstPartition()) + request.skipCounts()[segmentIndex];
       int rangeEnd = index.findFirstFrame(request.endPartition());

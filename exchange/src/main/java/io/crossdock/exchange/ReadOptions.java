@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param lane the network priority of remote reads
  * @param route the relays to try before the holders, or null
  * @param rangeHolders those that the segments' writers were given, or null
+ * @param partitions if not null, the only partitions of the range to read, in ascending order
  */
 public record ReadOptions(
     int firstPartition,
@@ -26,7 +27,8 @@ public record ReadOptions(
     int @Nullable [] blockNumbers,
     Lane lane,
     @Nullable RelayRoute route,
-    @Nullable RangeHolders rangeHolders) {
+    @Nullable RangeHolders rangeHolders,
+    int @Nullable [] partitions) {
   public ReadOptions(
       int firstPartition,
       int endPartition,
@@ -41,9 +43,7 @@ public record ReadOptions(
         isOrdered,
         prefetchBytes,
         blockNumbers,
-        Lanes.getLane(ioClass),
-        null,
-        null);
+        Lanes.getLane(ioClass), null, null, null);
   }
 
   public ReadOptions(
@@ -59,9 +59,12 @@ public record ReadOptions(
         isOrdered,
         prefetchBytes,
         blockNumbers,
-        newLane,
-        route,
-        rangeHolders);
+        newLane, route, rangeHolders, partitions);
+  }
+
+  /** Relays and range copies serve only whole ranges, so the result uses neither. */
+  public ReadOptions withPartitions(int[] selected) {
+    return new ReadOptions(firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, null, lane, null, null, selected);
   }
 
   public ReadOptions withRangeHolders(@Nullable RangeHolders holders) {
@@ -73,8 +76,7 @@ public record ReadOptions(
         prefetchBytes,
         blockNumbers,
         lane,
-        route,
-        holders);
+        route, holders, partitions);
   }
 
   /** Ignores a route that lacks some of the partitions. */
@@ -91,8 +93,7 @@ public record ReadOptions(
             prefetchBytes,
             blockNumbers,
             lane,
-            newRoute,
-            rangeHolders);
+            newRoute, rangeHolders, partitions);
   }
 
   /** Reads all partitions of all segments in order. */

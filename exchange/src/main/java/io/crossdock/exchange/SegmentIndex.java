@@ -1,5 +1,6 @@
 package io.crossdock.exchange;
 
+import java.util.stream.IntStream;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
@@ -36,6 +37,15 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
       selected.partitions[i] = partitions[firstFrame + numbers[i]];
     }
     return selected;
+  }
+
+  /** Returns the frames of the ascending {@code selected} partitions. */
+  SegmentIndex selectPartitions(int[] selected) {
+    return selectFrames(
+        0,
+        Arrays.stream(selected)
+            .flatMap(partition -> IntStream.range(findFirstFrame(partition), findFirstFrame(partition + 1)))
+            .toArray());
   }
 
   static int countSmaller(int[] sortedValues, int value) {

@@ -15,6 +15,7 @@ sealed interface SegmentMessage {
    * @param skipCounts per segment, the frames of the range that the reader already has
    * @param blockNumbers see {@link ReadOptions}
    * @param maxBytes the size of the reply, which only a single frame may exceed
+   * @param partitions see {@link ReadOptions}
    */
   record ReadBlocks(
       List<SegmentId> segments,
@@ -23,12 +24,19 @@ sealed interface SegmentMessage {
       int endPartition,
       int @Nullable [] blockNumbers,
       int maxBytes,
-      IoClass ioClass)
+      IoClass ioClass,
+      int @Nullable [] partitions)
       implements SegmentMessage {
+    /** Creates a request for every partition of the range. */
+    ReadBlocks(
+        List<SegmentId> segments, int[] skipCounts, int firstPartition, int endPartition, int @Nullable [] blockNumbers, int maxBytes, IoClass ioClass) {
+      this(segments, skipCounts, firstPartition, endPartition, blockNumbers, maxBytes, ioClass, null);
+    }
+
     /** {@code ids} replace the first segments, and the others are left out. */
     ReadBlocks withSegments(List<SegmentId> ids) {
       return new ReadBlocks(
-          ids, skipCounts, firstPartition, endPartition, blockNumbers, maxBytes, ioClass);
+          ids, skipCounts, firstPartition, endPartition, blockNumbers, maxBytes, ioClass, partitions);
     }
   }
 

@@ -65,17 +65,13 @@ final class ShuffleInputs implements AutoCloseable {
     ProducerRange producers =
         read.isReplicated() ? null : assignment.producerRanges().get(read.stageId());
     if (producers == null) {
-      int morselIndex =
-          Collections.binarySearch(
-              morsels.getPartitions(),
-              partitions,
-              Comparator.comparingInt(PartitionRange::first).thenComparingInt(PartitionRange::end));
+      int morselIndex = morsels.findMorselIndex(partitions);
       // A worker with smaller buffers has no memory for further ones.
       boolean readsAhead =
           prefetchBytes == MAX_PREFETCH_BYTES
               && !read.isReplicated()
               && morselIndex >= 0
-              && morsels.getPartitions().size() > morsels.getDriverCount();
+              && morsels.getPartitions().size() > (assignment.firstGrant() == null ? morsels.getDriverCount() : 1);
       return readsAhead ? openMorsel(read, morselIndex) : openAlone(read, partitions);
     }
     synchronized (this) {
@@ -123,13 +119,24 @@ final class ShuffleInputs implements AutoCloseable {
     return new ShuffleReadAhead(
         ranges,
         morsels.getDriverCount(),
-        assignment.inputBytes() == 0 ? groupBytes : assignment.inputBytes() / ranges.size(),
+        assignment.inputBytes() == 0
+            ? groupBytes
+            : assignment.inputBytes() / (assignment.firstGrant() == null ? ranges.size() : assignment.endPartition()),
         groupBytes,
-        range ->
-            client.openGroup(
+        group -> client.openGroup(
                 commits.openFeed(assignment.attempt(), read.stageId(), ProducerRange.ALL),
-                createOptions(read, range, 2 * groupBytes)),
+                createGroupOptions(read, group, 2 * groupBytes)),
         context.createReservation());
+  }
+
+  /** Claimed partitions need not be adjacent. */
+  private ReadOptions createGroupOptions(ExchangeRead read, List<PartitionRange> group, int maxBytes) {
+    if (assignment.firstGrant() == null) {
+      return createOptions(read, new PartitionRange(group.getFirst().first(), group.getLast().end()), maxBytes);
+    }
+    int[] partitions = group.stream().mapToInt(PartitionRange::first).sorted().toArray();
+    return createOptions(read, new PartitionRange(partitions[0], partitions[partitions.length - 1] + 1), maxBytes)
+        .withPartitions(partitions);
   }
 
   private SegmentReader openReader(

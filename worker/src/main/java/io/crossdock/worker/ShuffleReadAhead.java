@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import java.util.stream.IntStream;
 import io.crossdock.exchange.PartitionGroup;
 import io.crossdock.exchange.SegmentReader;
 import io.crossdock.vector.DataType;
@@ -25,7 +26,7 @@ final class ShuffleReadAhead implements AutoCloseable {
   private record Fetch(int firstMorsel, int endMorsel, PartitionGroup group) {}
 
   private final List<PartitionRange> morsels;
-  private final Function<PartitionRange, PartitionGroup> groupOpener;
+  private final Function<List<PartitionRange>, PartitionGroup> groupOpener;
   private final int maxGroupCount;
   private final long targetGroupBytes;
   private final MemoryReservation reservation;
@@ -35,6 +36,7 @@ final class ShuffleReadAhead implements AutoCloseable {
   private long morselBytes;
 
   /**
+   * @param morsels can grow at its end
    * @param morselBytes an estimate, which the size of each fetched group replaces
    * @param groupOpener returns a group that can hold twice {@code targetGroupBytes}
    */
@@ -43,8 +45,7 @@ final class ShuffleReadAhead implements AutoCloseable {
       int driverCount,
       long morselBytes,
       long targetGroupBytes,
-      Function<PartitionRange, PartitionGroup> groupOpener,
-      MemoryReservation reservation) {
+      Function<List<PartitionRange>, PartitionGroup> groupOpener, MemoryReservation reservation) {
     this.morsels = morsels;
     this.maxGroupCount = MAX_GROUPS_PER_DRIVER * driverCount;
     this.morselBytes = morselBytes;
@@ -116,9 +117,8 @@ final class ShuffleReadAhead implements AutoCloseable {
     if (fetches.size() == maxGroupCount) {
       removeFetch(fetches.getFirst());
     }
-    PartitionRange range =
-        new PartitionRange(morsels.get(firstMorsel).first(), morsels.get(endMorsel - 1).end());
-    fetches.add(new Fetch(firstMorsel, endMorsel, groupOpener.apply(range)));
+    List<PartitionRange> ranges = IntStream.range(firstMorsel, endMorsel).mapToObj(morsels::get).toList();
+    fetches.add(new Fetch(firstMorsel, endMorsel, groupOpener.apply(ranges)));
     return fetches.getLast();
   }
 

@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.RelayRoute;
@@ -51,7 +53,8 @@ final class TaskMorsels {
   private final int holderCount;
   private final boolean allowsStealing;
   private final Map<Integer, MorselQueue<ScanMorsel>> queuesByScanId = new HashMap<>();
-  private final List<PartitionRange> partitions;
+  private final List<PartitionRange> partitions = new CopyOnWriteArrayList<>();
+  private final Map<PartitionRange, Integer> morselIndexes = new ConcurrentHashMap<>();
   private final MorselQueue<PartitionRange> partitionQueue;
   private final @Nullable PlanNode partitionRoot;
 
@@ -90,7 +93,7 @@ final class TaskMorsels {
             ? null
             : new ClaimedMorsels<>(
                 grant,
-                next -> listPartitions(assignment, next),
+                next -> addPartitions(listPartitions(assignment, next)),
                 _ -> 1,
                 maxDriverCount,
                 claimSender);
@@ -107,11 +110,9 @@ final class TaskMorsels {
     }
     holderCount = countHolders(message, assignment);
     // A morsel must fit one core's memory, also if fewer drivers run than were assigned.
-    partitions =
-        claimedPartitions != null
-            ? List.of()
-            : dividePartitions(
-                message, assignment, Math.max(maxDriverCount, assignment.driverCount()));
+    if (claimedPartitions == null) {
+      addPartitions(dividePartitions(message, assignment, Math.max(maxDriverCount, assignment.driverCount())));
+    }
     int morselCount =
         Math.max(partitions.size(), morselsByScanId.values().stream().mapToInt(List::size).sum());
     driverCount = grant != null ? maxDriverCount : Math.min(maxDriverCount, morselCount);
@@ -143,6 +144,21 @@ final class TaskMorsels {
             shard -> IntStream.range(shard * partitionsPerShard, (shard + 1) * partitionsPerShard))
         .mapToObj(partition -> new PartitionRange(partition, partition + 1))
         .toList();
+  }
+
+  /** Returns {@code added}. Calls must not overlap. */
+  private List<PartitionRange> addPartitions(List<PartitionRange> added) {
+    int firstIndex = partitions.size();
+    partitions.addAll(added);
+    for (int index = 0; index < added.size(); index++) {
+      morselIndexes.put(added.get(index), firstIndex + index);
+    }
+    return added;
+  }
+
+  /** Returns the index of {@code range} in {@link #getPartitions}, or -1. */
+  int findMorselIndex(PartitionRange range) {
+    return morselIndexes.getOrDefault(range, -1);
   }
 
   void addGrant(ShardGrant grant) {
@@ -225,7 +241,7 @@ final class TaskMorsels {
     return driverCount;
   }
 
-  /** Returns the morsels of partitions, in ascending order. */
+  /** Returns the morsels of partitions. Each grant adds to them. */
   List<PartitionRange> getPartitions() {
     return partitions;
   }

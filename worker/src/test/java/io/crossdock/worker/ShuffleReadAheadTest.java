@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.PartitionGroup;
@@ -52,6 +53,8 @@ class ShuffleReadAheadTest {
   private SegmentStore store;
   private ShuffleReadAhead readAhead;
 
+  private List<SegmentRef> segments;
+
   @BeforeEach
   void writeSegment(@TempDir Path directory) throws IOException {
     transport =
@@ -71,7 +74,7 @@ class ShuffleReadAheadTest {
         writer.appendBatch(partition, RowBatch.of(ROW_COUNT, values));
       }
     }
-    List<SegmentRef> segments = List.of(writer.seal().completion().join());
+    segments = List.of(writer.seal().completion().join());
     readAhead =
         new ShuffleReadAhead(
             IntStream.range(0, PARTITION_COUNT)
@@ -80,7 +83,8 @@ class ShuffleReadAheadTest {
             1,
             32_000,
             32_000,
-            range -> {
+            group -> {
+              PartitionRange range = new PartitionRange(group.getFirst().first(), group.getLast().end());
               fetchedRanges.add(range);
               return store
                   .getClient()
@@ -136,5 +140,24 @@ class ShuffleReadAheadTest {
     assertThat(List.of(0, 10, 20)).allMatch(this::tryReadMorsel);
     assertThat(pool.getUsedBytes(MemoryClass.INTERACTIVE)).isEqualTo(3 * 32_000);
     assertThat(tryReadMorsel(11)).isFalse();
+  }
+
+  @Test
+  void groupOfClaimedPartitionsFetchesOnlyThoseInSeveralPages() {
+    int[] claimed = {1, 2, 9, 17, 25};
+    ReadOptions options = new ReadOptions(1, 26, IoClass.QUERY, false, 64_000).withPartitions(claimed);
+    try (PartitionGroup group = store.getClient().openGroup(SegmentFeed.of(segments), options)) {
+      while (group.updateState() == PartitionGroup.State.FETCHING) {
+        Optional.ofNullable(group.getBlockingFuture()).ifPresent(CompletableFuture::join);
+      }
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+        try (SegmentReader reader = group.takePartitions(partition, partition + 1, TYPES)) {
+          if (Arrays.binarySearch(claimed, partition) >= 0) {
+            assertThat(reader.pollBatch().getColumn(0).getLong(0)).isEqualTo(new Random(partition).nextLong());
+          }
+          assertThat(reader.isFinished()).isTrue();
+        }
+      }
+    }
   }
 }

@@ -76,6 +76,7 @@ final class ShardPool {
   private final PlacementMap map;
   private final long[] weights;
   private final long minWeightPerCore;
+  private final long minGrantWeight;
   private final long maxGrantWeight;
   private final BitSet unclaimed;
 
@@ -108,8 +109,10 @@ final class ShardPool {
    *
    * @param weights by shard, its estimated work; 0 for a shard without input
    * @param minWeightPerCore the work that is worth a round trip
+   * @param minGrantWeight the work that is worth a grant's shuffle requests
    */
-  ShardPool(PlacementMap map, long[] weights, long minWeightPerCore, long maxGrantWeight) {
+  ShardPool(PlacementMap map, long[] weights, long minWeightPerCore, long minGrantWeight, long maxGrantWeight) {
+    this.minGrantWeight = minGrantWeight;
     this.map = map;
     this.weights = weights;
     this.minWeightPerCore = minWeightPerCore;
@@ -345,7 +348,7 @@ final class ShardPool {
         Math.max(
             (double) minWeightPerCore * claimant.coreCount,
             Math.min(1, speed) * share / MIN_GRANT_DIVISOR);
-    return Math.min(maxGrantWeight, (long) Math.max(weight, minWeight));
+    return Math.min(maxGrantWeight, Math.max(minGrantWeight, (long) Math.max(weight, minWeight)));
   }
 
   /** An unavailable replica counts as infinitely late. */

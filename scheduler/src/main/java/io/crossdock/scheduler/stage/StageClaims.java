@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.IntMath;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class StageClaims {
   /** A core scans this many rows in about the time of a round trip on a busy cluster. */
   private static final long MIN_GRANT_ROWS_PER_CORE = 250_000;
+
+  /** A shuffle request costs about as much as 50,000 rows, so this bounds its share to a fifth. */
+  private static final long MIN_GRANT_ROWS_PER_REQUEST = 200_000;
 
   /** Fewer splits, or less than this many minimum grants, leave nothing to balance. */
   private static final int MIN_UNIT_COUNT = 4;
@@ -146,10 +150,21 @@ final class StageClaims {
           scan == null
               ? Long.MAX_VALUE
               : scan.chooseMaxGrantWeight(Arrays.stream(shardWeights).sum());
-      pool = new ShardPool(map, shardWeights, getMinGrantWeight(job), maxGrantWeight);
+      pool = new ShardPool(map, shardWeights, getMinGrantWeight(job), countRequestsPerGrant() * MIN_GRANT_ROWS_PER_REQUEST, maxGrantWeight);
       updateWorkers();
     }
     return pool;
+  }
+
+  private Stream<StageRun> listShuffledInputs() {
+    return run.reads.stream().filter(read -> !read.isReplicated()).map(read -> run.getInput(read.stageId()));
+  }
+
+  /** Each grant of partitions asks every worker that has shuffled rows. */
+  private long countRequestsPerGrant() {
+    return listShuffledInputs()
+        .mapToLong(input -> input.tasks.stream().filter(Task::hasStoredOutput).map(task -> task.producer).distinct().count())
+        .sum();
   }
 
   /** Call when the availability of a worker may have changed. */
@@ -233,7 +248,7 @@ final class StageClaims {
             1,
             worker == null ? Integer.MAX_VALUE : worker.getWorker().coreCount());
     int endPartition = scan != null ? 0 : run.getDividedPartitionCount();
-    task.input = new StageLayout.TaskInput(List.of(), 0, endPartition, null, null, driverCount, 0);
+    task.input = new StageLayout.TaskInput(List.of(), 0, endPartition, null, null, driverCount, scan != null ? 0 : listShuffledInputs().mapToLong(input -> input.getOutputSizes().getTotalBytes()).sum());
   }
 
   /** Returns the input with which an attempt of {@code task} starts on {@code worker}. */
