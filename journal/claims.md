@@ -23,13 +23,40 @@ A worker declines a shard that the other replica would finish sooner.
 
 ## Results
 
-RESULTS
+All figures are simulated: means or quantiles over three seeds. The mix on 200 unequal workers of one core, in seconds:
+
+| Mechanisms | p95 | p99 | q14: median worker; last | Requests per query |
+| --- | ---: | ---: | --- | ---: |
+| 75268793, scanning files | 6.4 | 21 | 1.96; 3.84 | 2,430 |
+| The placement map and fixed tasks alone | 7.2 | 27 | 1.83; 4.26 | 2,650 |
+| With only the score | 8.1 | 24 | 1.91; 4.51 | 2,530 |
+| With only late tasks repeated | 5.9 | 17 | 1.95; 3.73 | 3,600 |
+| **With only claims** | **3.1** | 14 | 1.68; 2.02 | 2,690 |
+| All three | 3.2 | 14 | 1.69; 1.96 | 3,290 |
+| Fixed tasks are late at 1.5 times instead of 1.15 | 3.3 | 13 | 1.69; 2.00 | 3,030 |
+| **And a relayed read counts as two requests (kept)** | **3.1** | 14 | 1.67; 1.97 | 2,290 |
+| And twice those bytes per request | 3.2 | 15 | 1.66; 2.03 | 1,800 |
+
+Claims are the whole gain. Repeats and the score change nothing beyond the noise of this mix. They remain for what it lacks: a worker that slows down a hundredfold inside a grant, and the fixed tasks of durable jobs.
+The last row made medium queries 15% slower, so **the target of 1,000 requests is not reached** by sizing alone. The second replicas scan 15% of the rows here, and 1% on equal machines.
+
+| One scan | Healthy, against the limit | One worker five times slower | An eighth of the workers |
+| --- | --- | --- | --- |
+| 200 × 1 core, 20 million rows per core | 1.07 → 1.10 | 4.85 → **1.11** | 4.92 → 1.36 |
+| 200 × 1, 170 million | 1.05 → 1.07 | 1.78 → **1.00** | 1.80 → 1.35 |
+| 200 × 32, 4 million | 1.23 → 1.17 | 4.27 → **1.52** | 4.30 → 1.60 |
+
+The last stage takes 0.1 s. The slow worker's first two minimum grants alone exceed that, and late tasks are found only by a tick of 100 ms.
+
+OTHER_SIZES
 
 ## What went wrong
 
 - **The fault simulation found a wrong answer before the code was merged** (seed 1091 of 2,000). A consumer knows that a stage is complete when it has read as many tasks as it was told of, so a stage with unclaimed shards kept one task uncommitted.
   But that task could be the rerun of an output that the consumer had already read. The consumer then finished without the unclaimed shards. The task must be one of which no consumer has a commit.
 - The first worker of a small stage took shards of workers that had not yet been offered any, so two of four workers ran the whole scan. The first round now grants only a worker's own shards.
+- Each claimed bucket of a projection at first sent its own request to every producer of the shuffled rows: 40 times as many as an ordinary shuffle, by calculation. A request can now name several partitions
+  that are not adjacent, and a grant grows with the number of producers.
 - With an eighth of the workers slow, some shards have two slow replicas. Letting a late worker run those first gained little: 1.50 to 1.44 times, together with smaller minimum grants.
   A third worker could read them from a replica, but on these machines a transferred row costs 3.5 times a local one.
 

@@ -24,12 +24,23 @@ A block is identified by a counter of the process, not by a hash, so two blocks 
 
 Master CPU time for a full scan of 260,000 splits on 200 simulated workers of 32 cores, with the encoding of its messages. The machine was busy, so the figures are high.
 
-MASTER_TABLE
+| Version | CPU time, ms | Sent, MB |
+| --- | ---: | ---: |
+| Shared blocks on the master only; each split is still placed and sent | 940 to 1,320 | 24 |
+| Scans by shards, and the workers' caches | 47 to 84 | 1.7 |
+| The same after changes of policy, under a profiler | 105 to 119 | 1.4 |
+| A claim tests its shards only if some backlog is unusual; five tasks per worker instead of one. Under a profiler | **34 to 41** | 1.5 |
+| The first scan after a master's start or a new map | 1,200 | 46 |
+
+**The target of 20 ms is missed.** Half of the remainder is the dispatch of 1,100 tasks, and a sixth is encoding.
+One task per worker would save much of the former, but a long task keeps its slots from short queries on a saturated worker. Planning and the decoding of reports are not included.
 
 ## What went wrong
 
 - **Shared blocks and claims did not fix the master's exit.** The test table has one row per file, so the planner ran its scan as one task, whose deployment lists every split.
   The planner counted rows, and not files. A scan of more than 512 splits is now always divided.
+- **A week's query after a commit still took 6.3 times as long on 60,000 files as on 1,000.** The search for a projection hashed every file of each new version.
+  `FileIndex` now shares its maps with the previous version, and hashes only the changed blocks.
 - A filter on a column by which the table is not ordered was evaluated for every file, and excluded none. A conjunct is now first evaluated on the intersection of a manifest's bounds.
   If it can match there, it matches every file. The gain was not measured separately.
 

@@ -21,7 +21,10 @@ final class LateTasks {
   private static final int WORKERS_PER_LATE_TASK = 8;
 
   /** A task is late after this multiple of the time at which only that many were left. */
-  private static final double LATE_FACTOR = 1.15;
+  private static final double CLAIMED_LATE_FACTOR = 1.15;
+
+  /** Fixed tasks end further apart, and each piece of one asks every producer. */
+  private static final double FIXED_LATE_FACTOR = 1.5;
 
   /** Below this, the pieces would hardly finish before the task. */
   private static final long MIN_DELAY_NANOS = 30_000_000;
@@ -62,7 +65,7 @@ final class LateTasks {
   /** Returns whether pieces have become pending. */
   boolean repeatLateTasks(long elapsedNanos, RetryBudgets budgets, int workerCount) {
     if (quorumNanos < 0
-        || (double) elapsedNanos < LATE_FACTOR * (double) quorumNanos + MIN_DELAY_NANOS
+        || (double) elapsedNanos < (run.claims == null ? FIXED_LATE_FACTOR : CLAIMED_LATE_FACTOR) * (double) quorumNanos + MIN_DELAY_NANOS
         || job.workloadClass() != WorkloadClass.INTERACTIVE
         || budgets.getStarvationFactor() > 1
         || !TaskDivider.allowsNewTasks(job, run)) {

@@ -58,9 +58,15 @@ public final class RecentQueries {
               ? plan.encodedPlanBytes()
               : RecordCodec.countEncodedBytes(plan.plan(), maxBytes);
       if (byteCount <= maxBytes) {
-        addQuery(new Query(plan, splitCount, byteCount, cpuMillis));
+        addQuery(new Query(copySplits(plan), splitCount, byteCount, cpuMillis));
       }
     }
+  }
+
+  /** A selection would keep its whole block, also after a commit has replaced that. */
+  private static JobPlan copySplits(JobPlan plan) {
+    return plan.mapInputs((_, input) ->
+        input instanceof ScanInput.SharedSplits ? ScanInput.ofSplits(input.streamSplits().toList()) : input);
   }
 
   private synchronized void addQuery(Query query) {

@@ -41,11 +41,13 @@ final class RelayPlan {
   /** The relayed reads, with the bytes that one task reads. */
   private final Map<PlanNode.ExchangeRead, Long> taskBytesByRead;
 
-  /** Returns the number of workers that a driver asks for a small input on {@code holderCount}. */
+  /**
+   * Returns the requests that a driver causes for a small input on {@code holderCount} workers: its
+   * own to a row of relays, and as many of a relay.
+   */
   static int countSources(JobSpec job, int workerCount, int holderCount) {
     return isEnabled(job, workerCount) && holderCount >= 2 * getRowSize(workerCount)
-        ? getRowSize(workerCount)
-        : holderCount;
+        ? 2 * getRowSize(workerCount) : holderCount;
   }
 
   private static boolean isEnabled(JobSpec job, int workerCount) {

@@ -38,7 +38,7 @@ final class RelayPlanTest {
   @CsvSource({"196, 14", "1024, 32"})
   void theWorkersOfARowRelayTheirOwnPartitions(int workerCount, int rowSize) {
     Map<RelayRoute, List<StartedTask>> tasksByRoute =
-        startConsumers(workerCount, 2048).stream()
+        startConsumers(workerCount, 4096).stream()
             .collect(Collectors.groupingBy(task -> task.assignment().relayRoutes().get(0)));
 
     assertThat(tasksByRoute).hasSize(rowSize);
