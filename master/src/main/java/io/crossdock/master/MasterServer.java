@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.metastore.staging.StagingService;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -173,7 +174,9 @@ public final class MasterServer implements AutoCloseable {
             () ->
                 new MasterGroup.MonitoringStatus(
                     httpPort, getLiveWorkerCount(), workers.getLostWorkers()));
-    admission.setMetadata(log::getLocalSnapshot);
+    StagingService staging = new StagingService(config, transport, log, masters.asStagingMasters(log.getReplicas()::getVoters));
+ blobStore.getStaging().setHolders(staging);
+ admission.setMetadata(log::getLocalSnapshot);
     masters.setLocalGroupLoads(admission::getGroupLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
     WorkerClockQuorum clockQuorum =
@@ -215,6 +218,7 @@ public final class MasterServer implements AutoCloseable {
     DeletionBroadcaster deletions = new DeletionBroadcaster(Ticker.systemTicker());
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);
+ collector.setStaging(staging);
 
     PlacementManager placement =
         new PlacementManager(log, Ticker.systemTicker(), scheduler::setPlacementMap);
@@ -231,7 +235,7 @@ public final class MasterServer implements AutoCloseable {
     workerWarmer = new WorkerWarmer(scheduler, recentQueries, context.ownership()::generateJobId);
     workers.addListener(workerWarmer);
     workers.addListener(admission);
-    StreamService streams = StreamManager.start(context);
+    StreamService streams = StreamManager.start(context, staging);
     SystemCatalog systemCatalog = new SystemCatalog(transport, masters::getPeerConnections);
     IoScheduler ioScheduler = new IoScheduler(2);
     SegmentClient segments = new SegmentClient(transport, blobStore, ioScheduler);
@@ -352,8 +356,7 @@ public final class MasterServer implements AutoCloseable {
             clockQuorum,
             placement,
             compactor,
-            collector,
-            leases,
+            collector, staging, leases,
             workers,
             masters,
             log,
@@ -363,6 +366,7 @@ public final class MasterServer implements AutoCloseable {
     transport.registerHandler(WorkerMessage.class, this::handleWorkerMessage);
     transport.startAccepting();
     workers.start();
+ staging.start();
     warehouseClaim.start(
         "warehouse-claim",
         CLAIM_RETRY_DELAY,

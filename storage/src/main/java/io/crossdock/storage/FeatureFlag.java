@@ -45,6 +45,9 @@ public enum FeatureFlag {
   /** A scan below a top-N starts with the best row groups, and skips rows that cannot enter it. */
   TOP_N_PRUNING,
 
+  /** Checkpoints commit on the masters' disks, and are uploaded later. See journal/staged-checkpoints.md. */
+  STAGED_CHECKPOINTS,
+
   /** A new aggregation by session stores sessions instead of events. See journal/large-keys.md. */
   SESSION_MERGING,
 

@@ -1,5 +1,6 @@
 package io.crossdock.storage;
 
+import io.crossdock.storage.BlobReader.StreamConsumer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.ByteArrayInputStream;
@@ -35,7 +36,7 @@ public final class PackingBlobStore extends ForwardingBlobStore {
     T read(byte[] content) throws IOException;
   }
 
-  private final BlobStore store;
+  private final StagingBlobStore store;
   private final Map<String, FilePack> openPacks = new ConcurrentHashMap<>();
   private final Cache<String, Map<String, byte[]>> readPacks =
       Caffeine.newBuilder()
@@ -47,8 +48,11 @@ public final class PackingBlobStore extends ForwardingBlobStore {
           .build();
 
   public PackingBlobStore(BlobStore store) {
-    this.store = store;
-  }
+    this.store = new StagingBlobStore(store); }
+
+ public StagingBlobStore getStaging() {
+ return store;
+ }
 
   /** Starts a pack, whose files this store can read at once. */
   public FilePack openPack(String packLocation) {
@@ -63,7 +67,7 @@ public final class PackingBlobStore extends ForwardingBlobStore {
 
   /** Ensures that a file exists at its own location, for programs that do not read packs. */
   public void unpackFile(String location) throws IOException {
-    if (FilePack.isMember(location) && store.findInfo(location).isEmpty()) {
+    if (StagingBlobStore.isStaged(location)) { store.uploadFile(location); } else if (FilePack.isMember(location) && store.findInfo(location).isEmpty()) {
       store.writeAll(location, readAll(location));
     }
   }
@@ -75,8 +79,7 @@ public final class PackingBlobStore extends ForwardingBlobStore {
 
   @Override
   public BlobReader openReader(String location, long contentVersion) throws IOException {
-    return FilePack.isMember(location)
-        ? new MemberReader(location)
+    return FilePack.isMember(location) && !StagingBlobStore.isStaged(location) ? new MemberReader(location)
         : store.openReader(location, contentVersion);
   }
 
@@ -86,7 +89,7 @@ public final class PackingBlobStore extends ForwardingBlobStore {
     FilePack pack = member == null ? null : openPacks.get(member.packLocation());
     return member == null || pack == null
         ? store.createWriter(location)
-        : new MemberWriter(location, pack, member.path());
+        : new BufferingWriter(store, location, MAX_FILE_BYTES, content -> pack.tryAddFile(member.path(), content));
   }
 
   @Override
@@ -229,63 +232,6 @@ public final class PackingBlobStore extends ForwardingBlobStore {
     private synchronized BlobReader openDirect() throws IOException {
       if (direct == null) {
         direct = store.openReader(location);
-      }
-      return direct;
-    }
-  }
-
-  /** Buffers a file until it is too large for the pack. */
-  private final class MemberWriter extends BlobWriter {
-    private final String location;
-    private final FilePack pack;
-    private final String path;
-    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-    private @Nullable BlobWriter direct;
-    private @Nullable Consumer<String> uploadListener;
-
-    MemberWriter(String location, FilePack pack, String path) {
-      this.location = location;
-      this.pack = pack;
-      this.path = path;
-    }
-
-    @Override
-    public long getPosition() {
-      return direct == null ? buffer.size() : direct.getPosition();
-    }
-
-    @Override
-    public void setUploadListener(Consumer<String> listener) {
-      uploadListener = listener;
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      (getPosition() + length <= MAX_FILE_BYTES ? buffer : openDirect())
-          .write(bytes, offset, length);
-    }
-
-    @Override
-    public void commit() throws IOException {
-      if (direct != null || !pack.tryAddFile(path, buffer.toByteArray())) {
-        openDirect().commit();
-      }
-    }
-
-    @Override
-    public void close() throws IOException {
-      if (direct != null) {
-        direct.close();
-      }
-    }
-
-    private BlobWriter openDirect() throws IOException {
-      if (direct == null) {
-        direct = store.createWriter(location);
-        if (uploadListener != null) {
-          direct.setUploadListener(uploadListener);
-        }
-        buffer.writeTo(direct);
       }
       return direct;
     }

@@ -1,5 +1,9 @@
 package io.crossdock.streaming;
 
+import io.crossdock.metastore.staging.BatchLedger;
+import io.crossdock.metastore.staging.StagingService;
+import io.crossdock.protocol.stream.StageFiles;
+import io.crossdock.rpc.MessageContext;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataView;
@@ -71,7 +75,9 @@ public final class StreamManager implements StreamService {
   private static final Duration CLIENT_EVICTION_INTERVAL = Duration.ofSeconds(2);
 
   private final MasterContext context;
-  private final StreamTables tables;
+  private final StagingService staging;
+ private final Map<JobEpoch, BatchLedger> ledgers = new ConcurrentHashMap<>();
+ private final StreamTables tables;
   private final AdminClients adminClients;
   private final TopicInspector topics;
   private final TopicInspector periodicInspector;
@@ -93,7 +99,8 @@ public final class StreamManager implements StreamService {
   private final AtomicLong outputsVersion = new AtomicLong();
   private volatile boolean closed;
 
-  private StreamManager(MasterContext context) {
+  private StreamManager(MasterContext context, StagingService staging) {
+ this.staging = staging;
     this.context = context;
     adminClients = new AdminClients(new SecretCipher(context.config().nodeSecret()));
     topics = new TopicInspector(adminClients, KAFKA_ATTEMPT_COUNT);
@@ -114,8 +121,8 @@ public final class StreamManager implements StreamService {
                 new StoredErrors(context.blobStore(), context.config())));
   }
 
-  public static StreamService start(MasterContext context) {
-    StreamManager manager = new StreamManager(context);
+  public static StreamService start(MasterContext context, StagingService staging) { StreamManager manager = new StreamManager(context, staging);
+ context.transport().registerHandler(StageFiles.class, manager::stageFiles);
     // The clock must also see the steps that precede the first job.
     manager.clockTask.start(
         "stream-clock", CLOCK_INTERVAL, manager.new ClusterEnvironment()::getConfirmedMillis);
@@ -229,6 +236,23 @@ public final class StreamManager implements StreamService {
     return lease.masterName().equals(context.config().name());
   }
 
+  private void stageFiles(StageFiles request, MessageContext origin) {
+    BatchLedger ledger = ledgers.get(request.job());
+    if (ledger == null) {
+      origin.replyFailure(new IllegalStateException("the epoch %s has ended".formatted(request.job())));
+      return;
+    }
+    ledger
+        .stageBatch(origin.getPayload())
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            origin.reply(new StageFiles.Staged());
+          } else {
+            origin.replyFailure(failure);
+          }
+        });
+  }
+
   private void handleLogChange(MetadataSnapshot snapshot) {
     long version = snapshot.getVersion(StreamCatalog.OUTPUTS.name(), null);
     if (outputsVersion.getAndSet(version) != version) {
@@ -245,8 +269,10 @@ public final class StreamManager implements StreamService {
 
   private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
     ClusterEnvironment environment = new ClusterEnvironment();
-    CheckpointCoordinator coordinator =
-        new CheckpointCoordinator(lease, environment, context.log(), tables, executor, history);
+    JobEpoch job = new JobEpoch(lease.jobId(), lease.epoch());
+ BatchLedger ledger = new BatchLedger(lease, context.log().getLocalSnapshot().getIndex(), staging::storeBatch);
+ ledgers.put(job, ledger);
+ CheckpointCoordinator coordinator = new CheckpointCoordinator(lease, environment, context.log(), tables, executor, history, ledger);
 
     try {
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED) {
@@ -257,8 +283,7 @@ public final class StreamManager implements StreamService {
         coordinator.handleEvent(event == null ? new CheckpointCoordinator.TimerFired() : event);
       }
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+      Thread.currentThread().interrupt(); } finally { ledgers.remove(job); }
   }
 
   private final class ClusterEnvironment implements CheckpointCoordinator.Environment {

@@ -44,7 +44,11 @@ final class MasterLinks implements AutoCloseable {
     links.values().forEach(link -> link.markAccepted(master));
   }
 
-  List<Connection> listAcceptedConnections() {
+  List<NodeAddress> listAddresses() {
+ return List.copyOf(links.keySet());
+ }
+
+ List<Connection> listAcceptedConnections() {
     return links.values().stream()
         .map(MasterLink::getAcceptedConnection)
         .filter(Objects::nonNull)

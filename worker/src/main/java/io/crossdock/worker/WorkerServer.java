@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.protocol.stream.StagedFileClient;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.exchange.SegmentId;
@@ -179,7 +180,8 @@ public final class WorkerServer implements AutoCloseable {
     masterLinks =
         new MasterLinks(
             master -> new MasterLink(transport, master, info, timer, this::removeMaster));
-    transport.registerHandler(MasterList.class, (list, _) -> masterLinks.applyList(list));
+    blobStore.getStaging().setHolders(new StagedFileClient(() -> masterLinks.listAddresses().stream().map(transport::getConnection).toList()));
+ transport.registerHandler(MasterList.class, (list, _) -> masterLinks.applyList(list));
     // The warm-up precedes the first list of peers, and must compile the same code.
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);

@@ -1,5 +1,6 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.storage.StagingBlobStore;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -313,7 +314,7 @@ public final class ExternalCatalog implements AutoCloseable {
           context
               .tableStore()
               .streamReachableFiles(metadataLocation)
-              .filter(file -> FilePack.findGroup(file).filter(groups::contains).isPresent())
+              .filter(file -> StagingBlobStore.isStaged(file) || FilePack.findGroup(file).filter(groups::contains).isPresent())
               .distinct()
               .toList();
       var _ = ConcurrentCalls.mapAll(files, this::unpackFile);

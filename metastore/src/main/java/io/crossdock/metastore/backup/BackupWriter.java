@@ -75,7 +75,7 @@ public final class BackupWriter {
           "reader_leases",
           "restore",
           "retained_versions",
-          "stream_pack_prefixes",
+          "stream_pack_prefixes", "stream_staging_progress",
           "takeover_intents",
           "worker_clocks");
 

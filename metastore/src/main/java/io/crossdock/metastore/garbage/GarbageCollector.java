@@ -1,5 +1,6 @@
 package io.crossdock.metastore.garbage;
 
+import io.crossdock.metastore.staging.StagingService;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -160,7 +161,11 @@ public final class GarbageCollector implements AutoCloseable {
     deletionListener = listener;
   }
 
-  void setDeletionGuard(LongPredicate guard) {
+  public void setStaging(StagingService staging) {
+ packs.setBatchReader(staging::readBatch);
+ }
+
+ void setDeletionGuard(LongPredicate guard) {
     deletionGuard = guard;
   }
 

@@ -1,5 +1,12 @@
 package io.crossdock.metastore.garbage;
 
+import io.crossdock.catalog.ConcurrentCalls;
+import io.crossdock.metastore.staging.BatchId;
+import io.crossdock.storage.FileBatch;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.Garbage;
@@ -34,8 +41,19 @@ final class PackExpiry {
    */
   static final int RETAINED_ROUNDS = 90;
 
+  /** The same for staged files, which occupy the masters' disks. */
+  static final int STAGED_ROUNDS = 20;
+
   /** The unreadable files are collected once for the groups of this many rounds. */
   static final int BATCH_ROUNDS = 5;
+
+ /** An upload of staged files starts once it has collected this much. */
+ private static final long UPLOAD_BYTES = 2 << 20;
+
+  /** See {@link io.crossdock.metastore.staging.StagingService#readBatch}. */
+  interface BatchReader {
+    byte @Nullable [] readBatch(BatchId id) throws IOException;
+  }
 
   private static final class Progress {
     long roundCount;
@@ -55,6 +73,7 @@ final class PackExpiry {
   private final Executor executor;
   private final Map<String, Progress> progressByDirectory = new HashMap<>();
   private long round;
+ private volatile BatchReader batchReader = _ -> null;
 
   PackExpiry(MetadataLog log, BlobStore blobStore, Executor executor) {
     this.log = log;
@@ -62,7 +81,11 @@ final class PackExpiry {
     this.executor = executor;
   }
 
-  /** Returns the last log index that precedes all packs. */
+  void setBatchReader(BatchReader reader) {
+ batchReader = reader;
+ }
+
+ /** Returns the last log index that precedes all packs. */
   static long getUnpackedIndex(MetadataSnapshot snapshot) {
     return snapshot.list(PackGroup.KEYSPACE).keySet().stream()
         .mapToLong(key -> snapshot.getVersion(PackGroup.KEYSPACE.name(), key) - 1)
@@ -88,13 +111,14 @@ final class PackExpiry {
       List<PinnedVersions.Version> pinnedVersions,
       TablePins tablePins,
       LongPredicate deletionGuard) {
-    Set<String> directories = snapshot.list(PackGroup.KEYSPACE).keySet();
+    Map<String, PackGroup> groups = snapshot.list(PackGroup.KEYSPACE);
+ Set<String> directories = groups.keySet();
     progressByDirectory.keySet().retainAll(directories);
-    List<String> unpacked = new ArrayList<>();
-    Map<String, Progress> due = new HashMap<>();
+    Set<String> unpacked = new HashSet<>(); Map<String, Progress> due = new TreeMap<>(Comparator.comparingLong((String key) -> snapshot.getVersion(PackGroup.KEYSPACE.name(), key)).thenComparing(Comparator.naturalOrder()));
     for (String directory : directories) {
       Progress progress = progressByDirectory.computeIfAbsent(directory, _ -> new Progress());
-      if (++progress.roundCount == RETAINED_ROUNDS) {
+      int retainedRounds = requireNonNull(groups.get(directory)).batchIds().isEmpty() ? RETAINED_ROUNDS : STAGED_ROUNDS;
+ if (++progress.roundCount == retainedRounds) {
         progress.requiredIndex = snapshot.getIndex();
       }
       boolean isIdle = progress.attempt == null || progress.attempt.isDone();
@@ -102,7 +126,7 @@ final class PackExpiry {
       if (progress.attempt != null && progress.attempt.getNow(false)) {
         unpacked.add(directory);
       } else if (isIdle
-          && progress.roundCount >= RETAINED_ROUNDS
+          && progress.roundCount >= retainedRounds
           && progress.requiredIndex <= releasedIndex) {
         due.put(directory, progress);
       }
@@ -127,16 +151,23 @@ final class PackExpiry {
                   || pinnedVersions.stream().anyMatch(version -> version.mayContainFile(file));
       due.forEach((directory, progress) ->
           progress.attempt =
-              CompletableFuture.supplyAsync(() -> tryUnpackGroup(directory, isNeeded), executor));
+              CompletableFuture.supplyAsync(() -> tryUnpackGroup(directory, requireNonNull(groups.get(directory)), isNeeded), executor));
     }
-    if (!unpacked.isEmpty()) {
-      log.update(transaction ->
+    // A table's files can be in an earlier group than the one that names the table.
+    long firstStagedIndex =
+        directories.stream()
+            .filter(directory -> !requireNonNull(groups.get(directory)).batchIds().isEmpty())
+            .filter(directory -> !unpacked.contains(directory))
+            .mapToLong(directory -> snapshot.getVersion(PackGroup.KEYSPACE.name(), directory))
+            .reduce(Long.MAX_VALUE, Math::min);
+    unpacked.removeIf(directory -> snapshot.getVersion(PackGroup.KEYSPACE.name(), directory) > firstStagedIndex);
+    if (!unpacked.isEmpty()) { log.update(transaction ->
           unpacked.forEach(directory -> transaction.remove(PackGroup.KEYSPACE, directory)));
     }
   }
 
-  private boolean tryUnpackGroup(String directory, Predicate<String> isNeeded) {
-    try {
+  private boolean tryUnpackGroup(String directory, PackGroup group, Predicate<String> isNeeded) { try {
+ if (!group.batchIds().isEmpty()) { uploadBatches(group.batchIds(), isNeeded); return true; }
       List<String> unpacked = new ArrayList<>();
       for (BlobInfo pack : blobStore.list(directory)) {
         // Garbage has the spelling of the directory, which a listing need not keep.
@@ -157,6 +188,46 @@ final class PackExpiry {
       LOGGER.warn("The unpacking of {} failed and will be repeated", directory, e);
       return false;
     }
+  }
+
+  private void uploadBatches(List<BatchId> ids, Predicate<String> isNeeded) throws IOException {
+    List<Map.Entry<String, byte[]>> files = new ArrayList<>();
+    long sizeBytes = 0;
+    for (BatchId id : ids) {
+      byte[] batch = batchReader.readBatch(id);
+      if (batch == null) {
+        // It must not stop the deletion of all garbage.
+        LOGGER.error("No master has the staged batch {}, so its files are lost unless they were uploaded", id);
+        continue;
+      }
+      for (Map.Entry<String, byte[]> file : FileBatch.decodeFiles(batch).entrySet()) {
+        if (isNeeded.test(file.getKey())) {
+          files.add(file);
+          sizeBytes += file.getValue().length;
+        }
+      }
+      if (sizeBytes >= UPLOAD_BYTES) {
+        uploadFiles(files);
+        sizeBytes = 0;
+      }
+    }
+    uploadFiles(files);
+  }
+
+  /** Writes and then clears {@code files}. */
+  private void uploadFiles(List<Map.Entry<String, byte[]>> files) {
+    var _ =
+        ConcurrentCalls.mapAll(
+            files,
+            file -> {
+              try {
+                blobStore.writeAll(file.getKey(), file.getValue());
+                return true;
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    files.clear();
   }
 
   /** A damaged pack stays, but must not stop the deletion of all garbage. */

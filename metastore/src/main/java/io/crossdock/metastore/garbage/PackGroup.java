@@ -1,5 +1,8 @@
 package io.crossdock.metastore.garbage;
 
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.staging.BatchId;
+import java.util.Objects;
 import io.crossdock.metadata.Keyspace;
 import java.util.List;
 
@@ -8,7 +11,16 @@ import java.util.List;
  * {@link Garbage} waits until they are unpacked, because that can create its files.
  *
  * @param tableIds the tables that have files in the packs
+ * @param batchIds if there are any, the files are in these batches on the masters instead
  */
-public record PackGroup(List<String> tableIds) {
+public record PackGroup(List<String> tableIds, List<BatchId> batchIds) {
   public static final Keyspace<PackGroup> KEYSPACE = new Keyspace<>("pack_groups", PackGroup.class);
+
+  public PackGroup {
+    batchIds = Objects.requireNonNullElse(batchIds, List.of());
+  }
+
+  public PackGroup(List<String> tableIds) {
+    this(tableIds, List.of());
+  }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.metastore.stream;
 
+import io.crossdock.metastore.staging.StagingProgress;
 import com.google.common.collect.Sets;
 import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
@@ -293,6 +294,7 @@ public final class StreamCatalog {
 
   /** Schedules the deletion of the packs of a job whose epoch has ended, or ends now. */
   public static void discardUncommittedPacks(MetadataTransaction transaction, String jobId) {
+ transaction.remove(StagingProgress.KEYSPACE, jobId);
     transaction
         .get(PACK_PREFIXES, jobId)
         .ifPresent(prefix -> {

@@ -40,6 +40,7 @@ public sealed interface StreamCommand {
    * @param workerIndex the receiver's index in {@code workers}
    * @param packPrefix with a pack id, the directory of the packs of small files; null if there are
    *     none
+   * @param stagesFiles whether files become durable through {@link StageFiles}
    * @param clusterVersion that of the deployment's start
    */
   record Deploy(
@@ -50,8 +51,7 @@ public sealed interface StreamCommand {
       int workerIndex,
       List<OutputState> outputs,
       CheckpointInterval interval,
-      @Nullable String packPrefix,
-      int clusterVersion) {
+      @Nullable String packPrefix, boolean stagesFiles, int clusterVersion) {
     /** Returns the index of the worker that reads a partition. */
     public int getReaderIndex(String sourceId, int partitionId) {
       return (firstReaderIndexes.getOrDefault(sourceId, 0) + partitionId) % workers.size();

@@ -13,8 +13,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message from a stream task to its coordinator. Every file that it names is durable in the blob
- * store.
+ * A message from a stream task to its coordinator. Every file that it names is durable, in the blob
+ * store or on the masters.
  */
 public sealed interface StreamReport {
   DeploymentId deployment();

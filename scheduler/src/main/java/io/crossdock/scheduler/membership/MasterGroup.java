@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.membership;
 
+import io.crossdock.metadata.raft.Voters;
+import io.crossdock.metastore.staging.StagingService;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -281,6 +283,27 @@ public final class MasterGroup implements AutoCloseable {
 
   public Connection getConnection(String masterName) {
     return transport.getConnection(requireNonNull(knownAddresses.get(masterName)));
+  }
+
+  /** Returns this group as the holders of staged files. */
+  public StagingService.Masters asStagingMasters(Supplier<Voters> voters) {
+    return new StagingService.Masters() {
+      @Override
+      public Voters getVoters() {
+        return voters.get();
+      }
+
+      @Override
+      public Connection getConnection(String masterName) {
+        return MasterGroup.this.getConnection(masterName);
+      }
+
+      @Override
+      public boolean isResponsive(String masterName) {
+        Peer peer = peers.get(masterName);
+        return peer != null && !peer.isSuspected();
+      }
+    };
   }
 
   private MasterStatus getLocalStatus() {

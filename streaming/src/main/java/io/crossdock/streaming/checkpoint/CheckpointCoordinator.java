@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.staging.BatchLedger;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.MetadataLog;
@@ -142,8 +143,7 @@ public final class CheckpointCoordinator {
       Environment environment,
       MetadataLog log,
       StreamTables tables,
-      Executor executor,
-      JobHistory history) {
+      Executor executor, JobHistory history, BatchLedger ledger) {
     this.environment = environment;
     this.log = log;
     this.tables = tables;
@@ -151,7 +151,7 @@ public final class CheckpointCoordinator {
     job = new JobEpoch(lease.jobId(), lease.epoch());
     failures = new EpochFailures(job, log, tables, history);
     workerHealth = new WorkerHealth(job, history);
-    checkpointLog = new CheckpointLog(log, tables, lease, executor);
+    checkpointLog = new CheckpointLog(log, tables, lease, executor, ledger);
     deployments =
         new Deployments(
             job, log, tables, history, environment::sendCommand, checkpointLog::recordStop);
@@ -289,8 +289,7 @@ public final class CheckpointCoordinator {
     deployments.startDeployments(
         starts,
         settings,
-        checkpointLog.getWorkerPackPrefix(),
-        getNowMillis(),
+        checkpointLog.getWorkerPackPrefix(), checkpointLog.stagesFiles(), getNowMillis(),
         getNowMillis() + Math.min(intervalMillis, MAX_FIRST_INTERVAL_MILLIS),
         this::handleOutputFailure);
   }
@@ -627,8 +626,7 @@ public final class CheckpointCoordinator {
     return deployments.getAll().stream()
             .allMatch(deployment -> deployment.isIdle() && !deployment.getPlan().hasRewrites())
         && (Math.min(maxWorkerCount, usableWorkers.size()) > deployments.getWorkers().size()
-            || (checkpointLog.getWorkerPackPrefix() != null)
-                != PackPolicy.needsWorkerPacks(log.getLocalSnapshot()));
+            || checkpointLog.hasOutdatedDurability(log.getLocalSnapshot()));
   }
 
   /** Ends the epoch and returns true if the rewrites of {@code plan} have stalled. */

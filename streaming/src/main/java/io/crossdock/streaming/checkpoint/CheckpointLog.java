@@ -1,5 +1,7 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.staging.BatchLedger;
+import io.crossdock.metastore.staging.StagingProgress;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -55,7 +57,9 @@ final class CheckpointLog {
   private final Executor executor;
   private final Map<String, Integer> commitCounts = new HashMap<>();
   private final String packPrefix;
-  private boolean hasWorkerPacks;
+  private final BatchLedger ledger;
+ private boolean hasWorkerPacks;
+ private boolean stagesFiles;
   private long packCount;
 
   private final List<AbandonedFiles> abandonedFiles = new ArrayList<>();
@@ -69,7 +73,8 @@ final class CheckpointLog {
   private long committedMicros;
 
   /** {@code executor} prepares the commits of several tables concurrently. */
-  CheckpointLog(MetadataLog log, StreamTables tables, JobLease lease, Executor executor) {
+  CheckpointLog(MetadataLog log, StreamTables tables, JobLease lease, Executor executor, BatchLedger ledger) {
+ this.ledger = ledger;
     this.log = log;
     commitQueue = new CommitQueue(log, lease.masterName(), COMMIT_TICKET_TIMEOUT, executor);
     this.tables = tables;
@@ -81,6 +86,15 @@ final class CheckpointLog {
   /** Returns null unless the workers pack their files. See {@link PackPrefix}. */
   @Nullable String getWorkerPackPrefix() {
     return hasWorkerPacks ? packPrefix : null;
+  }
+
+  boolean stagesFiles() {
+    return stagesFiles;
+  }
+
+  /** Returns true if the next epoch would make its files durable in another way. */
+  boolean hasOutdatedDurability(MetadataSnapshot snapshot) {
+    return hasWorkerPacks != PackPolicy.needsWorkerPacks(snapshot) || stagesFiles != PackPolicy.needsStaging(snapshot, packPrefix);
   }
 
   /** Returns the id of the job's next checkpoint. */
@@ -115,7 +129,8 @@ final class CheckpointLog {
                   previous.lastCheckpoint());
           transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
           hasWorkerPacks = PackPolicy.needsWorkerPacks(snapshot);
-          if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
+          stagesFiles = PackPolicy.needsStaging(snapshot, packPrefix);
+ if (hasWorkerPacks || (BlobStores.isRemote(packPrefix) && !stagesFiles)) {
             transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
           }
           return progress;
@@ -141,8 +156,7 @@ final class CheckpointLog {
 
   /** Makes the next commits discard the files that their packs can have for {@code stopped}. */
   void recordStop(RunningDeployment stopped) {
-    if (hasWorkerPacks) {
-      long lastId = stopped.getInterval().checkpointId();
+    if (hasWorkerPacks || stagesFiles) { long lastId = stopped.getInterval().checkpointId();
       List<String> directories = new ArrayList<>();
       for (StreamOutput output : stopped.getPlan().outputs()) {
         // The last commit has omitted a stale output.
@@ -151,7 +165,7 @@ final class CheckpointLog {
           directories.addAll(output.spec().listCheckpointDirectories(id));
         }
       }
-      abandonedFiles.add(new AbandonedFiles(directories, stopped.getInterval().packId()));
+      abandonedFiles.add(new AbandonedFiles(directories, nextCheckpointId + 1));
     }
   }
 
@@ -208,7 +222,8 @@ final class CheckpointLog {
       boolean needsMetadataPack,
       CheckpointStatistics statistics,
       Supplier<CheckpointSummary> summary) {
-    boolean isPacked = hasWorkerPacks || needsMetadataPack;
+    boolean isPacked = !stagesFiles && (hasWorkerPacks || needsMetadataPack);
+ List<BatchLedger.Unlogged> loggedBatches = new ArrayList<>();
     long checkpointId = nextCheckpointId;
     List<PendingCheckpoint> checkpoints =
         deployments.stream().map(RunningDeployment::getCheckpoint).toList();
@@ -246,8 +261,7 @@ final class CheckpointLog {
       Consumer<StreamTables> swap =
           writer -> changedTables.swapTables(writer, transaction, erasedTableIds);
       long swapStartNanos = System.nanoTime();
-      if (isPacked) {
-        tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
+      if (stagesFiles) { tables.prepareStaged(lease.jobId() + "-" + checkpointId + "-m" + packCount++, swap, ledger::stageBatch); loggedBatches.add(writeBatches(transaction, changedTables.getTableIds())); } else if (isPacked) { tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
       } else {
         swap.accept(tables);
       }
@@ -281,7 +295,8 @@ final class CheckpointLog {
     checkpoints.forEach(checkpoint ->
         committedMicros = Math.max(committedMicros, checkpoint.getNextInterval().nowMicros()));
     abandonedFiles.removeIf(files -> files.lastPackId() <= checkpointId);
-    nextCheckpointId++;
+    if (stagesFiles) { ledger.markLogged(loggedBatches.getLast()); }
+ nextCheckpointId++;
   }
 
   /** Makes {@code transaction} conditional on the entries of the members that are not stale. */
@@ -300,6 +315,26 @@ final class CheckpointLog {
         });
   }
 
+  /**
+   * Logs all batches that are durable, also those of deployments that do not commit now. The deletion
+   * of their files then follows the upload.
+   */
+  private BatchLedger.Unlogged writeBatches(MetadataTransaction transaction, Set<String> tableIds) {
+    BatchLedger.Unlogged batches = ledger.listUnlogged();
+    if (!batches.ids().isEmpty() || !tableIds.isEmpty()) {
+      transaction.put(PackGroup.KEYSPACE, packPrefix + nextCheckpointId, new PackGroup(List.copyOf(tableIds), batches.ids()));
+      transaction.put(StagingProgress.KEYSPACE, lease.jobId(), batches.progress());
+      discardAbandonedFiles(transaction);
+    }
+    return batches;
+  }
+
+  private void discardAbandonedFiles(MetadataTransaction transaction) {
+    for (AbandonedFiles abandoned : abandonedFiles) {
+      new Garbage(List.of(), abandoned.directories(), List.of()).addTo(transaction);
+    }
+  }
+
   /** A deployment that lags has files in earlier packs too. */
   private void writePackGroups(
       MetadataTransaction transaction, List<RunningDeployment> deployments, Set<String> tableIds) {
@@ -315,9 +350,7 @@ final class CheckpointLog {
           .ifPresent(group -> allIds.addAll(group.tableIds()));
       transaction.put(PackGroup.KEYSPACE, packPrefix + packId, new PackGroup(List.copyOf(allIds)));
     }
-    for (AbandonedFiles files : abandonedFiles) {
-      new Garbage(List.of(), files.directories(), List.of()).addTo(transaction);
-    }
+    discardAbandonedFiles(transaction);
   }
 
   private void writeProgress(MetadataTransaction transaction, RunningDeployment deployment) {

@@ -134,7 +134,7 @@ record Deployment(
       DeploymentStart start,
       Map<String, Integer> firstReaderIndexes,
       CheckpointInterval interval,
-      @Nullable String packPrefix) {
+      @Nullable String packPrefix, boolean stagesFiles) {
     List<List<StreamCommand.OutputState>> outputStates =
         outputs.stream().map(output -> buildOutputStates(start.snapshot(), output)).toList();
     Map<String, SourceDefinition> sources = start.getSources();
@@ -147,8 +147,7 @@ record Deployment(
                 workers,
                 index,
                 outputStates.stream().map(states -> states.get(index)).toList(),
-                interval,
-                packPrefix,
+                interval, packPrefix, stagesFiles,
                 ClusterVersion.getVersion(start.snapshot())))
         .toList();
   }

@@ -164,7 +164,7 @@ final class Deployments {
   void startDeployments(
       List<DeploymentStart> starts,
       Deployment.IntervalSettings settings,
-      @Nullable String packPrefix,
+      @Nullable String packPrefix, boolean stagesFiles,
       long nowMillis,
       long dueMillis,
       Consumer<RuntimeException> failureHandler) {
@@ -195,7 +195,7 @@ final class Deployments {
                 tables,
                 nowMillis);
         CheckpointInterval interval = plan.buildInterval(log, start.firstCheckpointId(), settings);
-        commands.add(plan.buildCommands(start, firstReaderIndexes, interval, packPrefix));
+        commands.add(plan.buildCommands(start, firstReaderIndexes, interval, packPrefix, stagesFiles));
         running.put(
             plan.id().number(),
             new RunningDeployment(

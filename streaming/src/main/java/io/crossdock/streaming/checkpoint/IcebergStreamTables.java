@@ -1,5 +1,12 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.catalog.ConcurrentCalls;
+import io.crossdock.storage.FileBatch;
+import io.crossdock.storage.StagingBlobStore;
+import io.crossdock.storage.StagingBuffer;
+import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.ErrorRetraction;
 import io.crossdock.catalog.TableChange;
@@ -118,7 +125,28 @@ public final class IcebergStreamTables implements StreamTables {
   }
 
   @Override
-  public SnapshotPins.Pin acquirePin() {
+  public void prepareStaged(String bufferName, Consumer<StreamTables> preparation, Function<byte[], CompletableFuture<?>> stager) {
+    StagingBlobStore staging = warehouse.blobStore().getStaging();
+    try (StagingBuffer buffer = staging.openBuffer(bufferName)) {
+      preparation.accept(new IcebergStreamTables(store.withMetadataDirectories(buffer::resolveDirectory), pins, warehouse));
+      Map<String, byte[]> files = buffer.takeFiles();
+      if (!files.isEmpty() && !stager.apply(FileBatch.encodeFiles(files)).handle((_, failure) -> failure == null).join()) {
+        var _ = ConcurrentCalls.mapAll(files.entrySet(), file -> writeUnstaged(staging, file));
+      }
+    }
+  }
+
+  private static String writeUnstaged(StagingBlobStore staging, Map.Entry<String, byte[]> file) {
+    try {
+      staging.writeUnstaged(file.getKey(), file.getValue());
+      return file.getKey();
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not write table metadata %s: %s".formatted(file.getKey(), failure), failure);
+    }
+  }
+
+  @Override public SnapshotPins.Pin acquirePin() {
     return pins.acquirePin();
   }
 

@@ -1,5 +1,7 @@
 package io.crossdock.streaming.checkpoint;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
@@ -53,6 +55,12 @@ public interface StreamTables {
    * has returned.
    */
   void preparePacked(String packLocation, Consumer<StreamTables> preparation);
+
+  /**
+   * Like {@link #preparePacked}, but passes the files to {@code stager} as a batch. If its future
+   * fails, they are written to the blob store.
+   */
+  void prepareStaged(String bufferName, Consumer<StreamTables> preparation, Function<byte[], CompletableFuture<?>> stager);
 
   /**
    * Returns the location of a version without rows, whose snapshots still have the removed files.

@@ -1,5 +1,7 @@
 package io.crossdock.streaming.placement;
 
+import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.metadata.MetadataView;
 import java.time.Duration;
 
@@ -20,9 +22,15 @@ public final class PackPolicy {
   private int slowCheckpointCount;
   private long packingEndMillis = Long.MIN_VALUE;
 
+  /** Returns true if checkpoints commit on the masters' disks. That replaces all packs. */
+  public static boolean needsStaging(MetadataView view, String warehouseLocation) {
+    return FeatureFlag.STAGED_CHECKPOINTS.isEnabled()
+        && (BlobStores.isRemote(warehouseLocation) || SmallOutputs.hasManyOutputs(view));
+  }
+
   /** Returns true if the workers and the master of every job should write packs. */
   public static boolean needsWorkerPacks(MetadataView view) {
-    return SmallOutputs.hasManyOutputs(view);
+    return !FeatureFlag.STAGED_CHECKPOINTS.isEnabled() && SmallOutputs.hasManyOutputs(view);
   }
 
   /**

@@ -360,14 +360,12 @@ class CheckpointCoordinatorTest {
     while (nowMillis < endMillis) {
       log.update(transaction ->
           transaction.get(JobLease.KEYSPACE, JOB_ID).orElseThrow().advanceEpoch(transaction));
-      CheckpointCoordinator coordinator =
-          new CheckpointCoordinator(
-              log.readSnapshot().get(JobLease.KEYSPACE, JOB_ID).orElseThrow(),
+      JobLease lease = log.readSnapshot().get(JobLease.KEYSPACE, JOB_ID).orElseThrow();
+ CheckpointCoordinator coordinator = new CheckpointCoordinator(lease,
               new SimulatedEnvironment(),
               createLimitedLog(),
               tables,
-              Runnable::run,
-              history);
+              Runnable::run, history, CheckpointSimulation.createLedger(lease));
 
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
           && nowMillis < endMillis) {

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.staging.BatchLedger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -156,7 +157,11 @@ final class CheckpointSimulation {
     }
   }
 
-  static StreamOutput createOutput(
+  static BatchLedger createLedger(JobLease lease) {
+ return new BatchLedger(lease, 0, (_, _) -> CompletableFuture.completedFuture(true));
+ }
+
+ static StreamOutput createOutput(
       String id,
       StreamPlan plan,
       Map<String, String> joinedTableIds,
@@ -420,7 +425,7 @@ final class CheckpointSimulation {
               this,
               tables,
               Runnable::run,
-              histories.computeIfAbsent(lease.masterName(), _ -> new JobHistory()));
+              histories.computeIfAbsent(lease.masterName(), _ -> new JobHistory()), createLedger(lease));
     }
 
     void deliverEvent(Event event) {

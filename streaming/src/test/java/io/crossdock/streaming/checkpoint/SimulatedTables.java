@@ -1,5 +1,8 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -170,7 +173,11 @@ final class SimulatedTables implements StreamTables {
   }
 
   @Override
-  public void preparePacked(String packLocation, Consumer<StreamTables> preparation) {
+  public void prepareStaged(String bufferName, Consumer<StreamTables> preparation, Function<byte[], CompletableFuture<?>> stager) {
+    preparation.accept(this);
+  }
+
+  @Override public void preparePacked(String packLocation, Consumer<StreamTables> preparation) {
     preparation.accept(this);
   }
 

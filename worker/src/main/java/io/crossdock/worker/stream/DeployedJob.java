@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.execution.operator.Resources;
+import org.jspecify.annotations.Nullable;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.plan.CpuShare;
@@ -32,6 +34,7 @@ final class DeployedJob {
   private final JobEpoch epoch;
   private final Connection master;
   private final CheckpointPacks packs;
+ private final @Nullable FileStager stager;
   private final SourceTasks sourceTasks = new SourceTasks(this);
   private final Map<Integer, LocalDeployment> deployments = new HashMap<>();
 
@@ -41,7 +44,7 @@ final class DeployedJob {
     this.master = master;
     epoch = first.id().job();
     packs = new CheckpointPacks(worker, first.packPrefix(), first.workerIndex());
-  }
+ stager = first.stagesFiles() ? new FileStager(worker, epoch, first.workerIndex(), master) : null; }
 
   WorkerContext getWorker() {
     return worker;
@@ -51,7 +54,11 @@ final class DeployedJob {
     return epoch;
   }
 
-  CheckpointPacks getPacks() {
+  @Nullable FileStager getStager() {
+ return stager;
+ }
+
+ CheckpointPacks getPacks() {
     return packs;
   }
 
@@ -95,7 +102,7 @@ final class DeployedJob {
   void stopTasks() {
     deployments.values().forEach(LocalDeployment::stopTasks);
     sourceTasks.close();
-    packs.close();
+    Resources.closeAll(packs, stager);
   }
 
   /** See {@link LocalDeployment#reportHeapExhaustion}. */

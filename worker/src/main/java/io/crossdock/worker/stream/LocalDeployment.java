@@ -107,7 +107,9 @@ final class LocalDeployment {
 
   /** Returns the directory to use instead of {@code parent}, which can be in a pack. */
   String resolveDirectory(String outputId, long checkpointId, String parent) {
-    Long packId = packIds.get(checkpointId);
+    FileStager stager = job.getStager();
+ if (stager != null && !rewritingOutputIds.contains(outputId)) { return stager.resolveDirectory(parent); }
+ Long packId = packIds.get(checkpointId);
     return packId == null || rewritingOutputIds.contains(outputId)
         ? parent
         : job.getPacks().resolveDirectory(packId, parent);
@@ -233,9 +235,8 @@ final class LocalDeployment {
       sendReport(report);
       return;
     }
-    job.getPacks()
-        .recordReport(getPackId(report.checkpointId()))
-        .thenRun(() -> sendReport(report))
+    FileStager stager = job.getStager();
+ (stager == null ? job.getPacks().recordReport(getPackId(report.checkpointId())) : stager.flushFiles()).thenRun(() -> sendReport(report))
         .exceptionally(failure -> {
           reportFailure(List.of(), failure);
           return null;
