@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.promises;
 
+import java.time.Duration;
 import static io.crossdock.faulttests.promises.FaultInjector.Direction.BOTH;
 import static io.crossdock.faulttests.promises.FaultInjector.Direction.INBOUND;
 import static io.crossdock.faulttests.promises.FaultInjector.Direction.OUTBOUND;
@@ -74,6 +75,21 @@ enum FaultScenario {
       faults.isolateNode(faults.chooseFollower(), OUTBOUND, ANY);
       faults.cutLinks(faults.findLeader(), faults.chooseFollower());
       faults.resetLeaderConnections();
+    }
+  },
+
+  STAGED_CHECKPOINTS(1, 1) {
+    @Override
+    void injectFaults(FaultInjector faults) throws Exception {
+      faults.stageCheckpoints();
+      IsolatedNode leader = faults.findLeader();
+      faults.killNode(leader, UPLOAD);
+      faults.destroyNode(faults.findLeader(), UPLOAD);
+      faults.restartWithOldDisk(leader, UPLOAD);
+      faults.corruptStagedFiles(faults.findLeader());
+      faults.pauseNode(faults.chooseFollower(), ANY);
+      faults.destroyWorkersDuringStoreOutage(Duration.ofMinutes(2));
+      faults.restartCluster(UPLOAD, true);
     }
   },
 

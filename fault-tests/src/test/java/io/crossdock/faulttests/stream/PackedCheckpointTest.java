@@ -80,7 +80,7 @@ class PackedCheckpointTest {
     }
   }
 
-  private static JsonNode loadTable(Map<String, String> environment, String tableName)
+  static JsonNode loadTable(Map<String, String> environment, String tableName)
       throws IOException {
     URLConnection connection =
         URI.create(
