@@ -57,6 +57,7 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.derived.DerivedCatalog;
+import io.crossdock.scheduler.derived.ProjectionRow;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.scheduler.membership.DeletionBroadcaster;
@@ -188,7 +189,8 @@ public final class MasterServer implements AutoCloseable {
         new CommitClock(
             InstantSource.system(),
             Ticker.systemTicker(),
-            () -> clockQuorum.selectEstimates(workers.estimateWorkerClocks()));
+            () -> clockQuorum.selectEstimates(workers.estimateWorkerClocks()),
+            period -> period.startLogging(log));
     TableStore tableStore =
         TableMetadataBroadcast.createTableStore(
             blobStore,
@@ -304,6 +306,9 @@ public final class MasterServer implements AutoCloseable {
         new SystemTable<>(
             "job_runs", DurableJobManager.RunRow.class, false, durableJobs::listRuns));
     systemCatalog.addTable(
+        new SystemTable<>(
+            "projections", ProjectionRow.class, true, derivedCatalog::listProjections));
+    systemCatalog.addTable(
         new SystemTable<>("stages", StageSummary.class, true, scheduler::listStages));
     systemCatalog.addTable(
         new SystemTable<>(
@@ -384,6 +389,7 @@ public final class MasterServer implements AutoCloseable {
             collector.start(warehouse.getLease());
             clockQuorum.start();
             placement.start();
+            derivedCatalog.start();
             expirer.start();
             history.start();
             interruptedJobs.start();

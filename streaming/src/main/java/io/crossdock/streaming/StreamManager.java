@@ -36,6 +36,7 @@ import io.crossdock.streaming.checkpoint.IcebergStreamTables;
 import io.crossdock.streaming.checkpoint.StreamTables;
 import io.crossdock.streaming.offset.AdminClients;
 import io.crossdock.streaming.offset.GroupOffsetPublisher;
+import io.crossdock.streaming.offset.SchemaRecorder;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicIdRecorder;
 import io.crossdock.streaming.offset.TopicInspector;
@@ -83,6 +84,7 @@ public final class StreamManager implements StreamService {
   private final TopicInspector periodicInspector;
   private final StreamSystemTables systemTables;
   private final GroupOffsetPublisher publisher;
+  private final SchemaRecorder schemaRecorder;
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -102,12 +104,14 @@ public final class StreamManager implements StreamService {
   private StreamManager(MasterContext context, StagingService staging) {
  this.staging = staging;
     this.context = context;
-    adminClients = new AdminClients(new SecretCipher(context.config().nodeSecret()));
+    SecretCipher cipher = new SecretCipher(context.config().nodeSecret());
+    adminClients = new AdminClients(cipher);
     topics = new TopicInspector(adminClients, KAFKA_ATTEMPT_COUNT);
     periodicInspector = new TopicInspector(adminClients, 1);
     systemTables =
         new StreamSystemTables(
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
+    schemaRecorder = new SchemaRecorder(context.log(), periodicInspector, cipher);
     publisher = new GroupOffsetPublisher(periodicInspector);
 
     tables =
@@ -162,6 +166,11 @@ public final class StreamManager implements StreamService {
   }
 
   @Override
+  public SchemaRecorder getSchemaRecorder() {
+    return schemaRecorder;
+  }
+
+  @Override
   public SourceDefinition getSourceDefinition(MetadataView view, Relation source) {
     return view.get(StreamCatalog.SOURCES, source.id())
         .orElseThrow(() ->
@@ -172,7 +181,13 @@ public final class StreamManager implements StreamService {
   @Override
   public List<Split> planSourceSplits(SourceDefinition source) {
     List<Split> splits = new ArrayList<>();
-    List<Split.Kafka> partitions = StartupOffsets.readQueryRanges(source, topics);
+    List<Split.Kafka> ranges = StartupOffsets.readQueryRanges(source, topics);
+    Map<Integer, Long> fingerprints =
+        ranges.isEmpty()
+            ? Map.of()
+            : schemaRecorder.getFingerprints(source, ranges.getFirst().topicId());
+    List<Split.Kafka> partitions =
+        ranges.stream().map(range -> range.withSchemaFingerprints(fingerprints)).toList();
     if (!source.primaryKey().isEmpty()) {
       // The scan of a compacted range continues to the end of its partition.
       return partitions.stream()

@@ -2,7 +2,6 @@ package io.crossdock.faulttests.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
@@ -207,7 +206,12 @@ class ChangeSourceTest {
   @Test
   void changesThatAreAppendedLaterKeepTheirOrder() throws Exception {
     MirroredSource source =
-        new MirroredSource(fixture, "appends", "id INTEGER PRIMARY KEY, hub INTEGER", DEBEZIUM);
+        new MirroredSource(
+            fixture,
+            "appends",
+            "id INTEGER PRIMARY KEY, hub INTEGER",
+            DEBEZIUM,
+            "tombstone_order = 'estimated'");
     source.enableLogAppendTime();
     List<String> origins =
         List.of(
@@ -281,6 +285,7 @@ class ChangeSourceTest {
   @Test
   void rowOutlastsTheTombstoneOfItsEarlierRecordKey() throws Exception {
     MirroredSource source = sendCompactedMove("compacted_moves", 500);
+    source.assertFailureAndResume("outside the primary key", "tombstone_order = 'estimated'");
     source.assertRows("*", "1");
 
     // The topic has gained a partition, in which compaction has left only a later tombstone.
@@ -290,12 +295,6 @@ class ChangeSourceTest {
         1, millis, key, "{'op': 'c', 'after': {'id': 2}, 'ts_ms': %d}".formatted(millis));
     source.sendChange(key, null);
     source.assertRows("*", "1");
-  }
-
-  @Test
-  @ExpectedFailure("compacted_copies, with the errors")
-  void rowOutlastsTheTombstoneThatAMirrorCopiesLater() throws Exception {
-    sendCompactedMove("compacted_copies", 120_000).assertRows("*", "1");
   }
 
   /**
@@ -357,6 +356,7 @@ class ChangeSourceTest {
                     "zoned",
                     "id INTEGER PRIMARY KEY, at TIMESTAMPTZ",
                     DEBEZIUM,
+                    "numeric_time_zone = 'Europe/Berlin'",
                     "\"timestamp_unit.at\" = 'milliseconds'")),
         "CREATE MATERIALIZED VIEW zoned_view AS TABLE zoned");
     String change = "{'op': 'c', 'after': {'at': '%s'}}";

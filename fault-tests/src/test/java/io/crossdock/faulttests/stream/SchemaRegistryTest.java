@@ -2,11 +2,8 @@ package io.crossdock.faulttests.stream;
 
 import static io.crossdock.faulttests.stream.MockSchemaRegistry.addPrefix;
 import static java.util.stream.Collectors.joining;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crossdock.faulttests.stream.MockSchemaRegistry.Fault;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.ByteArrayOutputStream;
@@ -331,17 +328,68 @@ class SchemaRegistryTest {
     fixture.assertRows("SELECT count(*) FROM sparse", "0");
   }
 
-  /** The same replies would be right for a producer whose field has the name "total". */
   @Test
-  @ExpectedFailure("the error of a query through another registry")
-  void firstReaderOfATopicRefusesTheSchemaOfAnotherRegistry() throws Exception {
-    MirroredSource source = createSource("unread", "id BIGINT", "format = 'avro'");
-    int otherId =
-        registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'"));
-    source.sendBytes(null, encodeAvro(otherId, ID_RECORD, "{'id': 1}"));
-    assertThat(catchThrowable(() -> fixture.queryRows("TABLE unread")))
-        .as("the error of a query through another registry")
-        .isNotNull();
+  void olderAvroSchemaGetsTheDefaultsAndNamesOfTheLatest() throws Exception {
+    MirroredSource source =
+        createSource(
+            "defaulted",
+            "number BIGINT, status TEXT, day DATE, note TEXT, size ROW(width INTEGER, unit TEXT)",
+            "format = 'avro'");
+    String schema =
+        """
+        {'type': 'record', 'name': 'E', 'fields': [%s,
+          {'name': 'size', 'type': {'type': 'record', 'name': 'Size', 'fields': [{'name': 'width', 'type': 'int'}%s]}}]}
+        """;
+    String first = schema.formatted("{'name': 'id', 'type': 'long'}", "");
+    int firstId = registry.registerSchema("defaulted-value", "AVRO", first);
+    registry.registerSchema(
+        "defaulted-value",
+        "AVRO",
+        schema.formatted(
+            """
+            {'name': 'number', 'aliases': ['id'], 'type': 'long'},
+            {'name': 'status', 'type': ['string', 'null'], 'default': 'open'},
+            {'name': 'day', 'type': {'type': 'int', 'logicalType': 'date'}, 'default': 1},
+            {'name': 'note', 'type': ['null', 'string'], 'default': null}
+            """,
+            ", {'name': 'unit', 'type': 'string', 'default': 'cm'}"));
+    source.sendBytes(null, encodeAvro(firstId, first, "{'id': 7, 'size': {'width': 3}}"));
+    source.assertRows("*", "7|open|1970-01-02|null|(3,cm)");
+  }
+
+  @Test
+  void firstReadersOfAWorkerCompareTheRegistryWithTheSource() throws Exception {
+    MirroredSource source = createSource("unread", "id BIGINT, total BIGINT", "format = 'avro'");
+    int schemaId = registry.registerSchema("unread-value", "AVRO", ID_RECORD);
+    source.sendBytes(null, encodeAvro(schemaId, ID_RECORD, "{'id': 1}"));
+    source.assertRows("id", "1");
+    CompletableFuture<Void> request = registry.watchRequest(schemaId);
+    fixture.executeSql(
+        fixture.formatCreateSource(
+            "without_outputs",
+            "unread",
+            "id BIGINT, total BIGINT",
+            listOptions("format = 'avro'")));
+    TestCluster.waitUntil("the master has read the schema", request::isDone);
+
+    fixture.executeSql("PAUSE JOB unread_view");
+    fixture.getCluster().killNode("worker-1");
+    fixture.getCluster().startNodes("worker-1");
+    registry.replaceSchema(
+        schemaId,
+        registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'")));
+    fixture.assertRefused("TABLE unread", "58000");
+    fixture.assertRefused("TABLE without_outputs", "58000");
+    fixture.executeSql("CREATE MATERIALIZED VIEW later_view AS TABLE without_outputs");
+    fixture.waitForRows(
+        "SELECT error LIKE '%has read another schema%' FROM system.jobs WHERE name = 'later_view'",
+        "t");
+
+    // An upgraded registry can print the same schema differently.
+    registry.replaceSchema(
+        schemaId, registry.registerSchema("copy-value", "AVRO", ID_RECORD.replace(" ", "")));
+    fixture.assertRows("SELECT id FROM without_outputs", "1");
+    fixture.executeSql("DROP SOURCE unread, without_outputs CASCADE");
   }
 
   @Test
@@ -362,7 +410,7 @@ class SchemaRegistryTest {
     restored.sendBytes(null, encodeAvro(restoredId, ID_RECORD, "{'id': 2}"));
     accepted.sendBytes(null, encodeAvro(acceptedId, ID_RECORD, "{'id': 2}"));
     fixture.waitForRows(
-        "SELECT name FROM system.jobs WHERE error LIKE '%has read another schema%' ORDER BY name",
+        "SELECT name FROM system.jobs WHERE kind = 'stream' AND error LIKE '%has read another schema%' ORDER BY name",
         "accepted_view", "restored_view");
 
     // An upgraded registry can print the same schema differently.
@@ -499,14 +547,16 @@ class SchemaRegistryTest {
 
   private static MirroredSource createSource(String name, String columns, String options)
       throws Exception {
-    return new MirroredSource(
-        fixture,
-        name,
-        columns,
-        options,
-        "schema_registry_url = '%s/'".formatted(registry.getUrl()),
-        "schema_registry_username = 'reader'",
-        "schema_registry_password = SECRET registry_password");
+    return new MirroredSource(fixture, name, columns, listOptions(options));
+  }
+
+  private static String[] listOptions(String options) {
+    return new String[] {
+      options,
+      "schema_registry_url = '%s/'".formatted(registry.getUrl()),
+      "schema_registry_username = 'reader'",
+      "schema_registry_password = SECRET registry_password"
+    };
   }
 
   private static byte[] encodeHex(int schemaId, String digits) {

@@ -18,7 +18,6 @@ import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /**
  * Runs this master's query and batch jobs on the workers. It keeps the list of workers, and routes
@@ -45,7 +43,7 @@ public final class QueryScheduler implements Membership.Listener {
   private static final Executor MAILBOX_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("job-mailbox-", 1).daemon().factory());
 
-  private final CopyInventory copyInventory = new CopyInventory();
+  private final CopyInventory copyInventory = new CopyInventory(this::getPlacementMap);
 
   private final Executor executor;
   private final LongSupplier nanoClock;
@@ -190,24 +188,6 @@ public final class QueryScheduler implements Membership.Listener {
     return copyInventory;
   }
 
-  /** Like {@link #listBucketHolders}, without those that are warming up. */
-  public List<LiveWorker> listActiveBucketHolders() {
-    return listWorkers(WorkerSlots::isActive);
-  }
-
-  /** Returns the workers on which bucketed copies are placed, in name order. */
-  public List<LiveWorker> listBucketHolders() {
-    return listWorkers(WorkerSlots::canHoldBuckets);
-  }
-
-  private List<LiveWorker> listWorkers(Predicate<WorkerSlots> isListed) {
-    return workers.values().stream()
-        .filter(isListed)
-        .map(WorkerSlots::getWorker)
-        .sorted(Comparator.comparing(LiveWorker::name))
-        .toList();
-  }
-
   public boolean hasJob(String jobId) {
     return jobs.containsKey(jobId);
   }
@@ -264,6 +244,7 @@ public final class QueryScheduler implements Membership.Listener {
 
   @Override
   public void onWorkerLost(LiveWorker worker) {
+    copyInventory.removeWorker(worker);
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> changed = new LinkedHashMap<>(workers);
       WorkerSlots lost = requireNonNull(changed.remove(worker.address()));

@@ -15,6 +15,7 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.StreamService;
+import io.crossdock.streaming.offset.SchemaRecorder;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicInspector;
 import io.crossdock.vector.QueryException;
@@ -40,7 +41,7 @@ public final class StagedStatement {
 
   private final MasterContext master;
   private final TopicInspector topics;
-
+  private final SchemaRecorder schemaRecorder;
   private final CopiedTables copiedTables;
   private final String newObjectId;
   private final PublicationWait publicationWait;
@@ -56,23 +57,34 @@ public final class StagedStatement {
   public StagedStatement(MasterContext master, StreamService streams, CopiedTables copiedTables) {
     this.master = master;
     topics = streams.getTopicInspector();
-
+    schemaRecorder = streams.getSchemaRecorder();
     this.copiedTables = copiedTables;
     newObjectId = master.ownership().generateJobId();
     publicationWait = new PublicationWait(master.log());
   }
 
   /**
-   * Stages {@code change}, which calls {@link #stageStatement}. If it drops a Kafka sink that is
-   * still publishing, it is staged again after the publication.
+   * Stages {@code change}, which calls {@link #stageStatement}. If it drops a Kafka sink, it is
+   * staged again after that sink's pause and last publication.
    */
   public void stageChange(
+      SqlTransaction transaction, Consumer<MetadataTransaction> change, Cancellation cancellation) {
+    try {
+      stageAfterPublication(transaction, change, cancellation);
+    } catch (RuntimeException e) {
+      publicationWait.resumeSinks();
+      throw e;
+    }
+    transaction.addRollbackAction(publicationWait::resumeSinks);
+  }
+
+  private void stageAfterPublication(
       SqlTransaction transaction, Consumer<MetadataTransaction> change, Cancellation cancellation) {
     SqlTransaction.Mark mark = transaction.createMark();
     while (true) {
       try {
         transaction.stageChange(change);
-        break;
+        return;
       } catch (QueryException e) {
         if (!publicationWait.waitForPublication(cancellation)) {
           throw e;
@@ -119,6 +131,7 @@ public final class StagedStatement {
   SourceDefinition resolveOffsets(SourceDefinition source) {
     if (startupOptions == null) {
       startupOptions = StartupOffsets.resolveOptions(source, topics);
+      schemaRecorder.startRecording(newObjectId, source);
     }
     Map<String, String> options = new TreeMap<>(source.options());
     options.putAll(startupOptions);

@@ -2,7 +2,6 @@ package io.crossdock.sql.optimizer.cost;
 
 import com.google.common.primitives.Doubles;
 import io.crossdock.plan.Column;
-import io.crossdock.plan.table.CopyPart;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import java.util.List;
 
@@ -45,9 +44,6 @@ public final class CostModel {
 
   /** Every core reads a bucket of a copy, and a smaller one does not pay a driver's overhead. */
   private static final double MIN_BUCKET_ROW_COUNT = 20_000;
-
-  /** The rows that a copy does not cover are shuffled to all partitions. */
-  private static final int MAX_CACHE_PARTITION_COUNT = 2048;
 
   /** A producer copies each row once for up to this many partitions, and otherwise twice. */
   private static final int SINGLE_PASS_PARTITION_COUNT = 64;
@@ -121,7 +117,9 @@ public final class CostModel {
 
   /** Returns true if the partial results are too few to be worth a parallel final step. */
   public boolean prefersSingleFinalStep(double groupCount, double inputRowCount) {
-    return Math.min(ESTIMATE_MARGIN * inputRowCount, groupCount * settings.coreCount())
+    return Math.min(
+            ESTIMATE_MARGIN * Math.max(inputRowCount, groupCount),
+            groupCount * settings.coreCount())
         <= SINGLE_TASK_ROW_COUNT;
   }
 
@@ -141,22 +139,6 @@ public final class CostModel {
     return shuffledRows.rowCount()
             >= Math.max(SINGLE_TASK_ROW_COUNT, MIN_BUCKET_ROW_COUNT * settings.coreCount())
         && getScanCost(scannedRowCount) < getShuffleCost(shuffledRows);
-  }
-
-  /**
-   * Like {@link #choosePartitionCount}, if an input has a copy. Reading a partition then needs no
-   * request, so it can be small enough for the CPU cache.
-   */
-  public int chooseCopyPartitionCount(double byteCount, int bucketCount) {
-    double minCount =
-        Math.max(
-            choosePartitionCount(byteCount),
-            Math.min(byteCount / CACHE_PARTITION_BYTES, MAX_CACHE_PARTITION_COUNT));
-    int factor = 1;
-    while (factor < CopyPart.PARTITIONS_PER_BUCKET && (double) factor * bucketCount < minCount) {
-      factor *= 2;
-    }
-    return factor * bucketCount;
   }
 
   private double getMaxCachePartitionCount() {
@@ -222,8 +204,18 @@ public final class CostModel {
   }
 
   public boolean fitsBroadcast(InputSize build) {
-    return getHashTableBytes(build)
-        <= (double) Math.min(MAX_BROADCAST_BYTES, settings.workerMemoryBytes() / 8);
+    return build.rowCount() <= getMaxBroadcastRowCount(build.rowBytes());
+  }
+
+  public double getMaxBroadcastRowCount(double rowBytes) {
+    return (double) Math.min(MAX_BROADCAST_BYTES, settings.workerMemoryBytes() / 8)
+        / getHashTableBytes(new InputSize(1, rowBytes));
+  }
+
+  /** Returns true if a build side should be partitioned even if that needs a costlier join. */
+  public boolean requiresPartitioning(InputSize build) {
+    return settings.coreCount() > 1
+        && (!fitsBroadcast(build) || build.rowCount() > CACHED_BUILD_ROW_COUNT);
   }
 
   /** {@code isScannedLocally} is true if each worker scans the build side from its own cache. */

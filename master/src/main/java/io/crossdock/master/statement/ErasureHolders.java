@@ -11,41 +11,61 @@ import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.checkpoint.StoppedReaders;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Names what keeps the rows that an erasure cannot remove by itself, and the step that does. */
-final class ErasureNotices {
-  private ErasureNotices() {}
+final class ErasureHolders {
+  private ErasureHolders() {}
 
-  /** Must precede the erasure, which resets readers. Blocks. */
-  static void addNotices(QualifiedName name, StatementScope scope) {
+  /**
+   * Describes each holder, and adds a notice for each reader that the erasure resets. Must precede
+   * the erasure. Blocks.
+   */
+  static List<String> listHolders(QualifiedName name, StatementScope scope) {
     Relation table =
         Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
     if (table.metadataLocation() == null) {
-      return;
+      return List.of();
     }
+    List<String> holders = new ArrayList<>();
     for (StreamOutput reader : StoppedReaders.listReaders(scope.transaction(), table)) {
-      String format =
-          StoppedReaders.canReset(scope.transaction(), reader, table)
-              ? "%s reads \"%s\" and is stopped; it keeps its own rows until RESUME JOB, which computes them again"
-              : "%s is stopped and keeps a version of \"%s\" that can have erased rows, until its owner or a superuser resumes or drops it";
-      scope.addNotice(format.formatted(formatName(reader, scope), table.name()));
+      if (StoppedReaders.canReset(scope.transaction(), reader, table)) {
+        scope.addNotice(
+            "%s reads \"%s\" and is stopped; it keeps its own rows until RESUME JOB, which computes them again"
+                .formatted(formatName(reader, scope), table.name()));
+      } else {
+        holders.add(
+            "%s is stopped and keeps a version of \"%s\" until its owner or a superuser resumes or drops it"
+                .formatted(formatName(reader, scope), table.name()));
+      }
     }
     StreamCatalog.findView(scope.transaction(), table.id()).stream()
         .flatMap(view -> StreamCatalog.listWithAncestors(scope.transaction(), view).stream())
         .filter(output -> !output.isRunning())
         .forEach(output ->
-            scope.addNotice(
-                "%s is stopped, so \"%s\" can keep erased rows until RESUME JOB"
+            holders.add(
+                "%s is stopped, so \"%s\" keeps its rows until RESUME JOB"
                     .formatted(formatName(output, scope), table.name())));
+    scope.transaction().list(StreamCatalog.OUTPUTS).values().stream()
+        .filter(sink ->
+            sink.sinkName() != null
+                && sink.errorTableId().equals(table.id())
+                && !sink.isRunning()
+                && !sink.spec().plan().readsOnlyEvents())
+        .forEach(sink ->
+            holders.add(
+                "%s is stopped, and keeps its state until RESUME JOB".formatted(sink.sinkName())));
     MasterContext context = scope.services().context();
     RetainedVersions.findRefusal(
             context.log().getLocalSnapshot(),
             context.blobStore(),
             requireNonNull(table.directory()))
         .ifPresent(cause ->
-            scope.addNotice(
-                "erased rows stay in the bucket until it permits s3:DeleteObject, s3:ListBucketVersions and s3:DeleteObjectVersion, and any Object Lock has ended: "
+            holders.add(
+                "the bucket keeps deleted files until it permits s3:DeleteObject, s3:ListBucketVersions and s3:DeleteObjectVersion, and any Object Lock has ended: "
                     + cause));
+    return holders;
   }
 
   /**
