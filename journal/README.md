@@ -137,6 +137,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 
 - [Reading JSON from Kafka](json-and-kafka.md)
 - [Stream checkpoints](stream-checkpoints.md)
+- [Outputs that start, fail and lag alone](independent-outputs.md)
+- [Checkpoints that commit without the blob store](staged-checkpoints.md)
 - [Any query as a view](incremental-views.md)
 - [Upsert sources, Debezium and schema registries](change-sources.md)
 - [An independent test of change sources, table views and packs](change-source-test.md)

@@ -196,20 +196,19 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
     snapshot.list(PackGroup.KEYSPACE).values().forEach(group -> loggedIds.addAll(group.batchIds()));
     Set<BatchId> previousIds = missingIds;
     missingIds = Set.copyOf(Sets.difference(loggedIds, storedIds));
-    try {
-      for (BatchId id : Sets.difference(storedIds, loggedIds)) {
-        if (id.isSettled(snapshot)) {
+    for (BatchId id : Sets.union(Sets.difference(storedIds, loggedIds), Sets.intersection(missingIds, previousIds))) {
+      try {
+        if (loggedIds.contains(id)) {
+          byte[] batch = readBatch(id);
+          if (batch != null) {
+            store.putBatch(id, batch);
+          }
+        } else if (id.isSettled(snapshot)) {
           store.deleteBatch(id);
         }
+      } catch (IOException e) {
+        LOGGER.debug("The staged batch {} will be reconciled again", id.format(), e);
       }
-      for (BatchId id : Sets.intersection(missingIds, previousIds)) {
-        byte[] batch = readBatch(id);
-        if (batch != null) {
-          store.putBatch(id, batch);
-        }
-      }
-    } catch (IOException e) {
-      LOGGER.debug("The staged batches will be reconciled again", e);
     }
   }
 

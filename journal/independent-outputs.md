@@ -1,0 +1,61 @@
+# Outputs that start, fail and lag alone
+
+## Problem
+
+All outputs of a source had one epoch and one checkpoint. Any statement or failure aborted that checkpoint and restarted every task, and the slowest view set the freshness of all.
+With checkpoints of 12 s on a saturated Garage and a statement every 1 to 14 s, a job committed nothing for 69 s, without a fault. A backfill of 33 s was unfinished after 100 s beside a
+statement every 15 s. `RestartThrottle` delayed statements, but only those of its own master.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| Log the change, and restart the job after the checkpoint in progress | Ends the starvation, but each statement still reloads every lookup table and repeats every backfill, and a slow view still delays all |
+| One job for each output, and a feed of decoded batches between them | 1,000 views would be 1,000 log entries per interval, and two views of one source would never be at equal offsets. Decoded batches are reused buffers, so each would need a copy |
+| Evict a slow output, and restart it in a side job | It loses the work that made it slow. When the machine is saturated, every output looks slow, and each eviction adds a decoder |
+| **Deployments inside one job** | |
+
+## Design
+
+A *deployment* is the outputs that read one another, because those must commit together. It is what an epoch was, so `ViewReaders`, `TableReaders`, `StateRewrites` and `Publications` did not change in substance.
+
+- **Fencing.** A statement no longer advances the epoch. A commit reads each output's log entry, and requires the version with which it was deployed. A changed output and its readers are *stale*.
+  The views above them still commit, and the same entry gives each stale reader a cursor at the previous version. So statements on a reader cannot starve its view.
+- **Ids.** An abandoned directory is deleted twice, a minute apart, so a restarted output must not reuse an id. With one counter for the job, a restart would have to wait two intervals, or rewrite a record for
+  every other output. Each output now has its own counters. Those of earlier releases start from the job's.
+- **One entry for many.** The job triggers all idle deployments together, and commits all that have acknowledged together. A slow one keeps its checkpoint open, and gets no barrier meanwhile.
+- **Readers.** Each output has its own step queue in a source task, so its barrier does not wait behind another's full channel, and its exception does not end the task. There is one task per Kafka reader.
+  When one output delays the others, *they* move to a new reader: the slow one's steps can still refer to the old reader's buffers.
+- **Packs** had waited for the last acknowledgement of the worker. They are now written after 0.5 s without a further one, and a late file goes to its own location.
+
+## The wrong guess: a fixed wait of 0.5 s
+
+The first version let the others go on after 0.5 s, to keep the delay below 1 s. All unit tests, the simulation and 268 tests of the master passed. `StreamRecoveryTest` and `StreamGraphRecoveryTest` did not,
+at a load average of 130. They compare a view with a sink of the same source in one query, as the documentation had allowed, and ordinary jitter made the two commit apart. Each was a right prefix, but a user
+who reconciles two outputs would see a difference that never existed.
+
+So there are two kinds of deployment. An *attached* one is waited for, within a budget of 10 s. A new, resumed, failed or large one starts unattached, and costs the others at most 0.5 s before a barrier and 0.5 s before a commit.
+The price is that a view that *becomes* slow delays the others by 10 s once, which misses the target of 1 s.
+
+The second failure was a rescale. It made the view stale, so the sinks committed a checkpoint without it. A rescale does not invalidate the work in progress, and the `Rescale` record now says so.
+The restarted view stays attached, and a source task delays its barrier for up to 5 s until its attached members have equal offsets.
+
+Both tests now wait for three checkpoints of their new outputs before they send events: a new output is no longer at the offsets of the others from its first moment.
+
+## Measurements
+
+None yet.
+
+## What remains
+
+- `ALTER SOURCE`, and an output that connects or separates two jobs, still restart the job. So does a checkpoint's timeout, also of one deployment.
+- A slow reader delays its view. It could fall back to its cursor, as a paused one does.
+- The stateless operators of a shared reader run in one resource group, until their output is slow enough to be left alone.
+- The coordinator is one thread, so planning the scan of a large table delays the next barrier.
+
+## The size check of a hot key
+
+Near the memory limit, `RowStore` summed the sizes of the last key's rows after each block, over the whole buffer. That was 96% of the samples of a session with `count(DISTINCT)` over 3 million rows.
+`WeightedRows` now measures each row once, and keeps the sums by key, because a key's rows arrive from several runs between those of other keys. The key is still recomputed at each checkpoint.
