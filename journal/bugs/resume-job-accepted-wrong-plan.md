@@ -10,7 +10,7 @@
 It also compares string operands and constant columns with today's plan, and finds time filters that ignore a fall. Table sinks skip the constant columns, because their conversions look the same.
 
 With real views of 5caccb41, the comparison of plans missed `length(N'a ')`, which is folded, and `nullif('a ', v)`, whose literal is unchanged. Those and the corrected functions are found by their text or call, and only
-in a log below cluster version 5: later, nothing shows which release planned an output. In 5caccb41, only a lateral `VALUES` padded its literal; the set operations that were tried did not. Of 22 views, the check stopped the 10 with such a construct, and the other 12 equalled their queries.
+in a log below cluster version 5, or in a view whose start offsets lack a component of that version. Nothing else shows which release planned an output. In 5caccb41, only a lateral `VALUES` padded its literal; the set operations that were tried did not. Of 22 views, the check stopped the 10 with such a construct, and the other 12 equalled their queries.
 A new output whose plan cannot follow a fall is 0A000.
 
 **Test.** `InvalidStoredQueryTest`, `StoredConversionsTest` and `FallingThresholdTest.refusesAFallBeforeALookup`.

@@ -1,5 +1,7 @@
 package io.crossdock.master.migration;
 
+import io.crossdock.plan.SourceEncoding;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.OutputReplanner;
 import io.crossdock.metadata.ClusterVersion;
@@ -102,9 +104,9 @@ final class DefectivePlanUpgrade {
             current
                 .filter(_ -> !output.isTableSink())
                 .flatMap(plan -> PlanDefects.findPaddedResult(stored, plan)))
-        .or(() -> PlanDefects.findIgnoredFall(stored, OutputReplanner.getTargetKind(output)))
+        .or(() -> canReviseRows(output) ? PlanDefects.findIgnoredFall(stored) : Optional.empty())
         .or(() ->
-            ClusterVersion.getVersion(snapshot) < VersionRange.VERSION_5
+            predatesVersion5(snapshot, output)
                 ? CorrectedFunctions.findDefect(stored)
                     .or(() -> CorrectedFunctions.findLiteralDefect(output.streamSqlTexts()))
                 : Optional.empty())
@@ -113,6 +115,27 @@ final class DefectivePlanUpgrade {
             errors.size() == searchPaths.size()
                 ? describeInvalidQuery(snapshot, errors)
                 : Optional.empty());
+  }
+
+  private static boolean canReviseRows(StreamOutput output) {
+    TopicTarget topic = output.spec().topic();
+    return topic == null
+        ? output.sinkName() == null
+        : SourceEncoding.parseOptions(topic.connection().options()).envelope()
+            == SourceEncoding.Envelope.UPSERT;
+  }
+
+  /**
+   * After an upgrade to version 5, only the start offsets of a view of a source still show that. A
+   * resumed sink has those of its predecessor.
+   */
+  private static boolean predatesVersion5(MetadataSnapshot snapshot, StreamOutput output) {
+    return ClusterVersion.getVersion(snapshot) < VersionRange.VERSION_5
+        || (output.sinkName() == null
+            && output.listInputs().stream()
+                .anyMatch(input ->
+                    StreamCatalog.getStartOffsets(snapshot, input).positions().values().stream()
+                        .allMatch(position -> position.backlogEndOffset() == null)));
   }
 
   /** A plan of cluster version 4 or earlier whose query no longer plans can have any defect. */

@@ -1,5 +1,6 @@
 package io.crossdock.sqltests.stream;
 
+import io.crossdock.sql.stream.StreamTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.stream.StreamPlan;
@@ -107,12 +108,26 @@ class StoredConversionsTest {
         .isEqualTo(expected);
   }
 
+  /** The plan of a sink that only appends keeps the highest threshold, as earlier views did. */
+  @ParameterizedTest
+  @CsvSource({"1 month, true", "720 hours, false"})
+  void findsAnIgnoredFall(String interval, boolean expected) {
+    String query = "SELECT code FROM scans WHERE ts < now() - INTERVAL '%s'".formatted(interval);
+    StreamTarget sink = new StreamTarget(StreamTarget.Kind.APPEND, 0, null);
+    assertThat(PlanDefects.findIgnoredFall(planQuery(query, sink)).isPresent()).isEqualTo(expected);
+    assertThat(PlanDefects.findIgnoredFall(planQuery(query, SimulatedJob.VIEW))).isEmpty();
+  }
+
   private static Optional<String> findDefect(String storedItems, String currentItems) {
     return PlanDefects.findDefect(
         planItems(storedItems), Set.of(), () -> Optional.of(planItems(currentItems)));
   }
 
   private static StreamPlan planItems(String selectItems) {
+    return planQuery("SELECT " + selectItems + " FROM scans", SimulatedJob.VIEW);
+  }
+
+  private static StreamPlan planQuery(String query, StreamTarget target) {
     SimulatedCatalog catalog = new SimulatedCatalog();
     catalog.addSource(
         "scans",
@@ -127,6 +142,6 @@ class StoredConversionsTest {
                     List.of(
                         new DataType.Field("width", DataType.INTEGER),
                         new DataType.Field("height", DataType.INTEGER))))));
-    return catalog.planOutput("v", "SELECT " + selectItems + " FROM scans", SimulatedJob.VIEW);
+    return catalog.planOutput("v", query, target);
   }
 }

@@ -72,16 +72,19 @@ public final class PlanDefects {
         : Optional.empty();
   }
 
-  /** A target that only appends takes each row when it first passes, so no fall concerns it. */
-  public static Optional<String> findIgnoredFall(StreamPlan stored, StreamTarget.Kind kind) {
+  /** Omit this for a sink that only appends, which takes each row when it first passes. */
+  public static Optional<String> findIgnoredFall(StreamPlan stored) {
     boolean ignoresFall =
-        kind != StreamTarget.Kind.APPEND
-            && stored.stages().stream()
+        stored.stages().stream()
                 .anyMatch(stage ->
-                    stage.head() instanceof StageHead.Keyed(_, KeyedFunction.TimeFilter filter)
-                        && !filter.followsFalls()
-                        && filter.threshold() != null
-                        && FallingThresholds.canFall(filter.threshold(), stored.context()));
+                    switch (stage.head()) {
+                      case StageHead.Keyed(_, KeyedFunction.TimeFilter filter) ->
+                          !filter.followsFalls()
+                              && filter.threshold() != null
+                              && FallingThresholds.canFall(filter.threshold(), stored.context());
+                      case StageHead.Keyed(_, KeyedFunction.RetractionFilter _) -> true;
+                      default -> false;
+                    });
     return ignoresFall
         ? Optional.of("keeps the highest value of an expression of now() that can fall")
         : Optional.empty();

@@ -222,15 +222,6 @@ public final class OutputReplanner {
     }
   }
 
-  public static StreamTarget.Kind getTargetKind(StreamOutput output) {
-    if (output.sinkName() == null) {
-      return StreamTarget.Kind.VIEW;
-    }
-    return output.isTableSink() || output.spec().plan().isAppendOnly()
-        ? StreamTarget.Kind.APPEND
-        : StreamTarget.Kind.CHANGES;
-  }
-
   private static OutputQuery parseQuery(StreamOutput output) {
     return switch (SqlParser.parseStatements(output.sql()).getFirst().statement()) {
       case Statement.CreateMaterializedView view ->
@@ -238,7 +229,7 @@ public final class OutputReplanner {
       case Statement.CreateSink sink ->
           new OutputQuery(sink.query(), StreamTarget.Kind.APPEND, sink.options());
       case Statement.CreateKafkaSink sink ->
-          new OutputQuery(sink.query(), getTargetKind(output), sink.options());
+          new OutputQuery(sink.query(), output.spec().plan().isAppendOnly() ? StreamTarget.Kind.APPEND : StreamTarget.Kind.CHANGES, sink.options());
       default ->
           throw new IllegalStateException(
               "the statement of output %s creates no view or sink".formatted(output.getId()));
