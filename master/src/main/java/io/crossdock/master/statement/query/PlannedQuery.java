@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The logical plan of the query within a statement.
@@ -188,19 +189,22 @@ public record PlannedQuery(
             (int) workers.stream().map(worker -> worker.address().host()).distinct().count(),
             disabledRewrites);
     ScanPlanner scanPlanner = scope.getScanPlanner();
-    Optimizer optimizer = new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
+    Supplier<Optimizer> optimizer =
+        () -> new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
     if (!FeatureFlag.BUCKETED_COPIES.isEnabled()) {
-      return optimizer.optimize(root, null, feedback);
+      return optimizer.get().optimize(root, null, feedback);
     }
-    CopyRequests copies =
-        new CopyRequests(
-            scope.services().derivedCatalog(),
-            scope.getEvaluationContext(),
-            scope.settings().getSizeEstimateFactor());
-    DistributedPlan plan = optimizer.optimize(root, copies, feedback);
-    if (isExecuted) {
-      copies.publishDemands();
-    }
-    return plan;
+    CopyRequests copies = createCopyRequests(scope);
+    DistributedPlan plan = optimizer.get().optimize(root, copies, feedback);
+    return isExecuted && copies.publishDemands()
+        ? optimizer.get().optimize(root, createCopyRequests(scope), feedback)
+        : plan;
+  }
+
+  private static CopyRequests createCopyRequests(StatementScope scope) {
+    return new CopyRequests(
+        scope.services().derivedCatalog(),
+        scope.getEvaluationContext(),
+        scope.settings().getSizeEstimateFactor());
   }
 }
