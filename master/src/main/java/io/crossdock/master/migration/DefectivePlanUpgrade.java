@@ -1,7 +1,5 @@
 package io.crossdock.master.migration;
 
-import io.crossdock.plan.SourceEncoding;
-import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.OutputReplanner;
 import io.crossdock.metadata.ClusterVersion;
@@ -13,7 +11,9 @@ import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.PlanDefect;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.SourceEncoding;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.stream.CorrectedFunctions;
 import io.crossdock.sql.stream.PlanDefects;

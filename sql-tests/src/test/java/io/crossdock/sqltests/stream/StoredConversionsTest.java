@@ -1,11 +1,11 @@
 package io.crossdock.sqltests.stream;
 
-import io.crossdock.sql.stream.StreamTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.sql.stream.CorrectedFunctions;
 import io.crossdock.sql.stream.PlanDefects;
+import io.crossdock.sql.stream.StreamTarget;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Optional;

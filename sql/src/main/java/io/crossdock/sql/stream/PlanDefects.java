@@ -76,15 +76,15 @@ public final class PlanDefects {
   public static Optional<String> findIgnoredFall(StreamPlan stored) {
     boolean ignoresFall =
         stored.stages().stream()
-                .anyMatch(stage ->
-                    switch (stage.head()) {
-                      case StageHead.Keyed(_, KeyedFunction.TimeFilter filter) ->
-                          !filter.followsFalls()
-                              && filter.threshold() != null
-                              && FallingThresholds.canFall(filter.threshold(), stored.context());
-                      case StageHead.Keyed(_, KeyedFunction.RetractionFilter _) -> true;
-                      default -> false;
-                    });
+            .anyMatch(stage ->
+                switch (stage.head()) {
+                  case StageHead.Keyed(_, KeyedFunction.TimeFilter filter) ->
+                      !filter.followsFalls()
+                          && filter.threshold() != null
+                          && FallingThresholds.canFall(filter.threshold(), stored.context());
+                  case StageHead.Keyed(_, KeyedFunction.RetractionFilter _) -> true;
+                  default -> false;
+                });
     return ignoresFall
         ? Optional.of("keeps the highest value of an expression of now() that can fall")
         : Optional.empty();

@@ -229,7 +229,12 @@ public final class OutputReplanner {
       case Statement.CreateSink sink ->
           new OutputQuery(sink.query(), StreamTarget.Kind.APPEND, sink.options());
       case Statement.CreateKafkaSink sink ->
-          new OutputQuery(sink.query(), output.spec().plan().isAppendOnly() ? StreamTarget.Kind.APPEND : StreamTarget.Kind.CHANGES, sink.options());
+          new OutputQuery(
+              sink.query(),
+              output.spec().plan().isAppendOnly()
+                  ? StreamTarget.Kind.APPEND
+                  : StreamTarget.Kind.CHANGES,
+              sink.options());
       default ->
           throw new IllegalStateException(
               "the statement of output %s creates no view or sink".formatted(output.getId()));
