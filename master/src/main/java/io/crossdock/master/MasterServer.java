@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.metastore.staging.StagingService;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -42,6 +41,7 @@ import io.crossdock.metastore.garbage.GarbageCollector;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.LeaseManager;
+import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
@@ -175,9 +175,11 @@ public final class MasterServer implements AutoCloseable {
             () ->
                 new MasterGroup.MonitoringStatus(
                     httpPort, getLiveWorkerCount(), workers.getLostWorkers()));
-    StagingService staging = new StagingService(config, transport, log, masters.asStagingMasters(log.getReplicas()::getVoters));
- blobStore.getStaging().setHolders(staging);
- admission.setMetadata(log::getLocalSnapshot);
+    StagingService staging =
+        new StagingService(
+            config, transport, log, masters.asStagingMasters(log.getReplicas()::getVoters));
+    blobStore.getStaging().setHolders(staging);
+    admission.setMetadata(log::getLocalSnapshot);
     masters.setLocalGroupLoads(admission::getGroupLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
     WorkerClockQuorum clockQuorum =
@@ -220,7 +222,7 @@ public final class MasterServer implements AutoCloseable {
     DeletionBroadcaster deletions = new DeletionBroadcaster(Ticker.systemTicker());
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);
- collector.setStaging(staging);
+    collector.setStaging(staging);
 
     PlacementManager placement =
         new PlacementManager(log, Ticker.systemTicker(), scheduler::setPlacementMap);
@@ -361,7 +363,9 @@ public final class MasterServer implements AutoCloseable {
             clockQuorum,
             placement,
             compactor,
-            collector, staging, leases,
+            collector,
+            staging,
+            leases,
             workers,
             masters,
             log,
@@ -371,7 +375,7 @@ public final class MasterServer implements AutoCloseable {
     transport.registerHandler(WorkerMessage.class, this::handleWorkerMessage);
     transport.startAccepting();
     workers.start();
- staging.start();
+    staging.start();
     warehouseClaim.start(
         "warehouse-claim",
         CLAIM_RETRY_DELAY,

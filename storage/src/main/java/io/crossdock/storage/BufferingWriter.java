@@ -1,10 +1,11 @@
 package io.crossdock.storage;
 
-import java.io.IOException;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+
 /** Offers a small file to a consumer, and writes it to the store if it is large or is refused. */
 final class BufferingWriter extends BlobWriter {
   private final BlobStore store;

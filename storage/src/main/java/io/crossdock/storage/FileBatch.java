@@ -1,8 +1,10 @@
 package io.crossdock.storage;
 
-import java.io.IOException;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,8 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
-import com.google.common.io.ByteStreams;
-import com.google.common.io.ByteArrayDataOutput;
+
 /** The encoding of several files as one: a checksummed index, and then their contents. */
 public final class FileBatch {
   /** The length and the checksum of the index. */
@@ -59,7 +60,8 @@ public final class FileBatch {
     ByteBuffer prefix = ByteBuffer.wrap(batch);
     int indexBytes = batch.length < PREFIX_BYTES ? -1 : prefix.getInt();
     if (indexBytes < 0 || indexBytes > batch.length - PREFIX_BYTES) {
-      throw new DamageException("a batch of %d bytes has no complete index".formatted(batch.length));
+      throw new DamageException(
+          "a batch of %d bytes has no complete index".formatted(batch.length));
     }
     int position = PREFIX_BYTES + indexBytes;
     byte[] index = Arrays.copyOfRange(batch, PREFIX_BYTES, position);
@@ -84,7 +86,8 @@ public final class FileBatch {
     for (Entry entry : decodeIndex(batch)) {
       files.put(
           entry.location(),
-          entry.verifyContent(Arrays.copyOfRange(batch, entry.position(), entry.position() + entry.length())));
+          entry.verifyContent(
+              Arrays.copyOfRange(batch, entry.position(), entry.position() + entry.length())));
     }
     return files;
   }

@@ -1,10 +1,9 @@
 package io.crossdock.storage;
 
-import io.crossdock.storage.BlobReader.StreamConsumer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crossdock.storage.BlobReader.StreamConsumer;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,11 +46,12 @@ public final class PackingBlobStore extends ForwardingBlobStore {
           .build();
 
   public PackingBlobStore(BlobStore store) {
-    this.store = new StagingBlobStore(store); }
+    this.store = new StagingBlobStore(store);
+  }
 
- public StagingBlobStore getStaging() {
- return store;
- }
+  public StagingBlobStore getStaging() {
+    return store;
+  }
 
   /** Starts a pack, whose files this store can read at once. */
   public FilePack openPack(String packLocation) {
@@ -67,7 +66,9 @@ public final class PackingBlobStore extends ForwardingBlobStore {
 
   /** Ensures that a file exists at its own location, for programs that do not read packs. */
   public void unpackFile(String location) throws IOException {
-    if (StagingBlobStore.isStaged(location)) { store.uploadFile(location); } else if (FilePack.isMember(location) && store.findInfo(location).isEmpty()) {
+    if (StagingBlobStore.isStaged(location)) {
+      store.uploadFile(location);
+    } else if (FilePack.isMember(location) && store.findInfo(location).isEmpty()) {
       store.writeAll(location, readAll(location));
     }
   }
@@ -79,7 +80,8 @@ public final class PackingBlobStore extends ForwardingBlobStore {
 
   @Override
   public BlobReader openReader(String location, long contentVersion) throws IOException {
-    return FilePack.isMember(location) && !StagingBlobStore.isStaged(location) ? new MemberReader(location)
+    return FilePack.isMember(location) && !StagingBlobStore.isStaged(location)
+        ? new MemberReader(location)
         : store.openReader(location, contentVersion);
   }
 
@@ -89,7 +91,8 @@ public final class PackingBlobStore extends ForwardingBlobStore {
     FilePack pack = member == null ? null : openPacks.get(member.packLocation());
     return member == null || pack == null
         ? store.createWriter(location)
-        : new BufferingWriter(store, location, MAX_FILE_BYTES, content -> pack.tryAddFile(member.path(), content));
+        : new BufferingWriter(
+            store, location, MAX_FILE_BYTES, content -> pack.tryAddFile(member.path(), content));
   }
 
   @Override

@@ -1,9 +1,10 @@
 package io.crossdock.storage;
 
-import java.io.EOFException;
-import java.io.IOException;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.storage.BlobReader.StreamConsumer;
+import java.io.EOFException;
+import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
@@ -12,11 +13,11 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import com.github.benmanes.caffeine.cache.Cache;
+
 /**
- * Adds <i>staged</i> files to a store: those of checkpoints, which are durable on the masters before
- * they reach their locations. Listings and deletions do not see them. Their directories are named
- * like those of {@link FilePack}s, so that their deletion waits for their upload. See
+ * Adds <i>staged</i> files to a store: those of checkpoints, which are durable on the masters
+ * before they reach their locations. Listings and deletions do not see them. Their directories are
+ * named like those of {@link FilePack}s, so that their deletion waits for their upload. See
  * journal/staged-checkpoints.md.
  */
 public final class StagingBlobStore extends ForwardingBlobStore {
@@ -90,12 +91,15 @@ public final class StagingBlobStore extends ForwardingBlobStore {
     StagingBuffer buffer = findBuffer(location);
     return buffer == null
         ? store.createWriter(location)
-        : new BufferingWriter(store, location, MAX_FILE_BYTES, content -> buffer.tryAddFile(location, content));
+        : new BufferingWriter(
+            store, location, MAX_FILE_BYTES, content -> buffer.tryAddFile(location, content));
   }
 
   @Override
   public BlobReader openReader(String location, long contentVersion) throws IOException {
-    return isStaged(location) ? new StagedReader(location) : store.openReader(location, contentVersion);
+    return isStaged(location)
+        ? new StagedReader(location)
+        : store.openReader(location, contentVersion);
   }
 
   @Override
@@ -128,7 +132,9 @@ public final class StagingBlobStore extends ForwardingBlobStore {
       }
       content = holders.findFile(location, true);
     }
-    return content == null ? store.findInfo(location) : Optional.of(new BlobInfo(location, content.length, 0));
+    return content == null
+        ? store.findInfo(location)
+        : Optional.of(new BlobInfo(location, content.length, 0));
   }
 
   @Override
@@ -222,7 +228,8 @@ public final class StagingBlobStore extends ForwardingBlobStore {
     }
 
     @Override
-    public void readFully(long position, byte[] destination, int offset, int length) throws IOException {
+    public void readFully(long position, byte[] destination, int offset, int length)
+        throws IOException {
       var _ =
           read(source -> {
             source.readFully(position, destination, offset, length);
@@ -262,7 +269,8 @@ public final class StagingBlobStore extends ForwardingBlobStore {
     private synchronized BlobReader openSource() throws IOException {
       if (reader == null) {
         byte[] content = findLikelyContent(location);
-        reader = content == null ? store.openReader(location) : new ContentReader(location, content);
+        reader =
+            content == null ? store.openReader(location) : new ContentReader(location, content);
       }
       return reader;
     }
@@ -288,9 +296,11 @@ public final class StagingBlobStore extends ForwardingBlobStore {
     }
 
     @Override
-    public void readFully(long position, byte[] destination, int offset, int length) throws IOException {
+    public void readFully(long position, byte[] destination, int offset, int length)
+        throws IOException {
       if (position + length > content.length) {
-        throw new EOFException("%s has %d bytes, not %d".formatted(location, content.length, position + length));
+        throw new EOFException(
+            "%s has %d bytes, not %d".formatted(location, content.length, position + length));
       }
       System.arraycopy(content, (int) position, destination, offset, length);
     }

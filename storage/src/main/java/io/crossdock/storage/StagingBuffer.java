@@ -4,12 +4,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The files that one writer has finished, until they are durable on the masters or in the store.
  * Thread-safe.
  */
 public final class StagingBuffer implements AutoCloseable {
-  private static final long MAX_BUFFER_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
+  private static final long MAX_BUFFER_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final StagingBlobStore store;
   private final String name;

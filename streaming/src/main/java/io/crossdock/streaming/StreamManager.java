@@ -1,9 +1,5 @@
 package io.crossdock.streaming;
 
-import io.crossdock.metastore.staging.BatchLedger;
-import io.crossdock.metastore.staging.StagingService;
-import io.crossdock.protocol.stream.StageFiles;
-import io.crossdock.rpc.MessageContext;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataView;
@@ -13,6 +9,8 @@ import io.crossdock.metastore.history.StoredErrors;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.JobOwnership;
+import io.crossdock.metastore.staging.BatchLedger;
+import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
@@ -20,9 +18,11 @@ import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StageFiles;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -77,8 +77,8 @@ public final class StreamManager implements StreamService {
 
   private final MasterContext context;
   private final StagingService staging;
- private final Map<JobEpoch, BatchLedger> ledgers = new ConcurrentHashMap<>();
- private final StreamTables tables;
+  private final Map<JobEpoch, BatchLedger> ledgers = new ConcurrentHashMap<>();
+  private final StreamTables tables;
   private final AdminClients adminClients;
   private final TopicInspector topics;
   private final TopicInspector periodicInspector;
@@ -102,7 +102,7 @@ public final class StreamManager implements StreamService {
   private volatile boolean closed;
 
   private StreamManager(MasterContext context, StagingService staging) {
- this.staging = staging;
+    this.staging = staging;
     this.context = context;
     SecretCipher cipher = new SecretCipher(context.config().nodeSecret());
     adminClients = new AdminClients(cipher);
@@ -125,8 +125,9 @@ public final class StreamManager implements StreamService {
                 new StoredErrors(context.blobStore(), context.config())));
   }
 
-  public static StreamService start(MasterContext context, StagingService staging) { StreamManager manager = new StreamManager(context, staging);
- context.transport().registerHandler(StageFiles.class, manager::stageFiles);
+  public static StreamService start(MasterContext context, StagingService staging) {
+    StreamManager manager = new StreamManager(context, staging);
+    context.transport().registerHandler(StageFiles.class, manager::stageFiles);
     // The clock must also see the steps that precede the first job.
     manager.clockTask.start(
         "stream-clock", CLOCK_INTERVAL, manager.new ClusterEnvironment()::getConfirmedMillis);
@@ -254,7 +255,8 @@ public final class StreamManager implements StreamService {
   private void stageFiles(StageFiles request, MessageContext origin) {
     BatchLedger ledger = ledgers.get(request.job());
     if (ledger == null) {
-      origin.replyFailure(new IllegalStateException("the epoch %s has ended".formatted(request.job())));
+      origin.replyFailure(
+          new IllegalStateException("the epoch %s has ended".formatted(request.job())));
       return;
     }
     ledger
@@ -285,9 +287,12 @@ public final class StreamManager implements StreamService {
   private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
     ClusterEnvironment environment = new ClusterEnvironment();
     JobEpoch job = new JobEpoch(lease.jobId(), lease.epoch());
- BatchLedger ledger = new BatchLedger(lease, context.log().getLocalSnapshot().getIndex(), staging::storeBatch);
- ledgers.put(job, ledger);
- CheckpointCoordinator coordinator = new CheckpointCoordinator(lease, environment, context.log(), tables, executor, history, ledger);
+    BatchLedger ledger =
+        new BatchLedger(lease, context.log().getLocalSnapshot().getIndex(), staging::storeBatch);
+    ledgers.put(job, ledger);
+    CheckpointCoordinator coordinator =
+        new CheckpointCoordinator(
+            lease, environment, context.log(), tables, executor, history, ledger);
 
     try {
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED) {
@@ -298,7 +303,10 @@ public final class StreamManager implements StreamService {
         coordinator.handleEvent(event == null ? new CheckpointCoordinator.TimerFired() : event);
       }
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt(); } finally { ledgers.remove(job); }
+      Thread.currentThread().interrupt();
+    } finally {
+      ledgers.remove(job);
+    }
   }
 
   private final class ClusterEnvironment implements CheckpointCoordinator.Environment {

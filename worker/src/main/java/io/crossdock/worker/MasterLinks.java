@@ -45,10 +45,10 @@ final class MasterLinks implements AutoCloseable {
   }
 
   List<NodeAddress> listAddresses() {
- return List.copyOf(links.keySet());
- }
+    return List.copyOf(links.keySet());
+  }
 
- List<Connection> listAcceptedConnections() {
+  List<Connection> listAcceptedConnections() {
     return links.values().stream()
         .map(MasterLink::getAcceptedConnection)
         .filter(Objects::nonNull)

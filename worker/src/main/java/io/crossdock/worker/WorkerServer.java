@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.protocol.stream.StagedFileClient;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.exchange.SegmentId;
@@ -32,6 +31,7 @@ import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
 import io.crossdock.protocol.derived.LiveParts;
+import io.crossdock.protocol.stream.StagedFileClient;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
@@ -186,8 +186,12 @@ public final class WorkerServer implements AutoCloseable {
     masterLinks =
         new MasterLinks(
             master -> new MasterLink(transport, master, info, timer, this::removeMaster));
-    blobStore.getStaging().setHolders(new StagedFileClient(() -> masterLinks.listAddresses().stream().map(transport::getConnection).toList()));
- transport.registerHandler(MasterList.class, (list, _) -> masterLinks.applyList(list));
+    blobStore
+        .getStaging()
+        .setHolders(
+            new StagedFileClient(
+                () -> masterLinks.listAddresses().stream().map(transport::getConnection).toList()));
+    transport.registerHandler(MasterList.class, (list, _) -> masterLinks.applyList(list));
     // The warm-up precedes the first list of peers, and must compile the same code.
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);

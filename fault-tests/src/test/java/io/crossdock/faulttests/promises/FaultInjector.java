@@ -1,16 +1,17 @@
 package io.crossdock.faulttests.promises;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.sql.Statement;
-import java.sql.Connection;
+
 import io.crossdock.faulttests.promises.Operation.Kind;
 import io.crossdock.faulttests.promises.Workload.Action;
 import io.crossdock.testing.TestCluster;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -366,7 +367,8 @@ final class FaultInjector {
     try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl());
         Statement statement = connection.createStatement()) {
       List<String> names = new ArrayList<>();
-      try (ResultSet rows = statement.executeQuery("SELECT name FROM system.tables WHERE lower(kind) = 'source'")) {
+      try (ResultSet rows =
+          statement.executeQuery("SELECT name FROM system.tables WHERE lower(kind) = 'source'")) {
         while (rows.next()) {
           names.add(rows.getString(1));
         }

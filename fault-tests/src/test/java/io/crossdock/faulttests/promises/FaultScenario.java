@@ -1,6 +1,5 @@
 package io.crossdock.faulttests.promises;
 
-import java.time.Duration;
 import static io.crossdock.faulttests.promises.FaultInjector.Direction.BOTH;
 import static io.crossdock.faulttests.promises.FaultInjector.Direction.INBOUND;
 import static io.crossdock.faulttests.promises.FaultInjector.Direction.OUTBOUND;
@@ -12,6 +11,7 @@ import static io.crossdock.faulttests.promises.FaultInjector.Phase.UPLOAD;
 import com.google.common.base.Throwables;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** The fault sequences. Each runs on its own cluster; a seed chooses the nodes and the delays. */
 enum FaultScenario {

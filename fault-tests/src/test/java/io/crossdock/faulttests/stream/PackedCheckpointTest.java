@@ -80,8 +80,7 @@ class PackedCheckpointTest {
     }
   }
 
-  static JsonNode loadTable(Map<String, String> environment, String tableName)
-      throws IOException {
+  static JsonNode loadTable(Map<String, String> environment, String tableName) throws IOException {
     URLConnection connection =
         URI.create(
                 environment.get("CROSSDOCK_HTTP_URL")

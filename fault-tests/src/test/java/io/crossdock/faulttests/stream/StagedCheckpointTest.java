@@ -1,6 +1,7 @@
 package io.crossdock.faulttests.stream;
 
-import tools.jackson.databind.JsonNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
@@ -9,14 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+import tools.jackson.databind.JsonNode;
+
 /** Checkpoints whose files are only on the masters. */
 class StagedCheckpointTest {
   private static final String STATE_QUERY =
       "SELECT (SELECT sum(n) FROM counts), (SELECT count(*) FROM counts), count(*), sum(v) FROM history";
 
   @Test
-  void stagedFilesSurviveTheLossOfAllWorkersAndOneMaster(@TempDir Path backupDirectory) throws Exception {
+  void stagedFilesSurviveTheLossOfAllWorkersAndOneMaster(@TempDir Path backupDirectory)
+      throws Exception {
     try (StreamFixture fixture = startStreams("--masters=3")) {
       TestCluster cluster = fixture.getCluster();
       fixture.sendValues("events", 1, 2, 2);
@@ -26,7 +29,7 @@ class StagedCheckpointTest {
 
       assertThat(listBatches(cluster)).isNotEmpty();
 
- // Nothing can be computed again.
+      // Nothing can be computed again.
       fixture.deleteRecordsBefore("events", 0, 3);
       fixture.executeSql("BACKUP TO '%s'".formatted(backupDirectory));
       for (String name : List.of("worker-1", "worker-2", "master-2")) {
@@ -36,15 +39,21 @@ class StagedCheckpointTest {
       fixture.sendValues("events", 2, 3);
       fixture.waitForRows(STATE_QUERY, "5|3|5|10");
 
-      TestCluster.waitUntil("the masters have deleted the uploaded batches", () -> listBatches(cluster).isEmpty());
+      TestCluster.waitUntil(
+          "the masters have deleted the uploaded batches", () -> listBatches(cluster).isEmpty());
       cluster.restartCluster();
       fixture.sendValues("events", 3);
       fixture.waitForRows(STATE_QUERY, "6|3|6|13");
 
       try (TestCluster restored =
-          TestCluster.start("restored-staged", "--masters=1", "--workers=1", "--restore-from=" + backupDirectory)) {
+          TestCluster.start(
+              "restored-staged",
+              "--masters=1",
+              "--workers=1",
+              "--restore-from=" + backupDirectory)) {
         TestCluster.waitUntil(
-            "the restored outputs have caught up", () -> restored.queryRows(STATE_QUERY).equals(List.of("6|3|6|13")));
+            "the restored outputs have caught up",
+            () -> restored.queryRows(STATE_QUERY).equals(List.of("6|3|6|13")));
       }
     }
   }
@@ -57,11 +66,14 @@ class StagedCheckpointTest {
       fixture.waitForRows(STATE_QUERY, "2|2|2|3");
       JsonNode table = PackedCheckpointTest.loadTable(cluster.getEnvironment(), "history");
       assertThat(Path.of(table.path("metadata-location").asString())).exists();
-      assertThat(table.findValuesAsString("manifest-list")).isNotEmpty().allMatch(location -> Files.exists(Path.of(location)));
+      assertThat(table.findValuesAsString("manifest-list"))
+          .isNotEmpty()
+          .allMatch(location -> Files.exists(Path.of(location)));
       assertThat(StreamFixture.countFiles(List.of(getWarehouse(cluster)), ".parquet")).isOne();
 
       fixture.executeSql("DROP MATERIALIZED VIEW counts");
-      TestCluster.waitUntil("the master has deleted the uploaded batches", () -> listBatches(cluster).isEmpty());
+      TestCluster.waitUntil(
+          "the master has deleted the uploaded batches", () -> listBatches(cluster).isEmpty());
       TestCluster.waitUntil(
           "the view's files are deleted",
           () ->
@@ -93,7 +105,8 @@ class StagedCheckpointTest {
   private static List<String> listBatches(TestCluster cluster) {
     List<String> names = new ArrayList<>();
     for (String master : List.of("master-1", "master-2", "master-3")) {
-      Path directory = Path.of(cluster.getCommands().getNode("master-1").dataDirectory()).resolveSibling(master);
+      Path directory =
+          Path.of(cluster.getCommands().getNode("master-1").dataDirectory()).resolveSibling(master);
       String[] found = directory.resolve("staged").toFile().list();
       names.addAll(found == null ? List.of() : List.of(found));
     }

@@ -1,6 +1,5 @@
 package io.crossdock.master.catalog;
 
-import io.crossdock.storage.StagingBlobStore;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -32,6 +31,7 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.storage.FilePack;
+import io.crossdock.storage.StagingBlobStore;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
@@ -314,7 +314,9 @@ public final class ExternalCatalog implements AutoCloseable {
           context
               .tableStore()
               .streamReachableFiles(metadataLocation)
-              .filter(file -> StagingBlobStore.isStaged(file) || FilePack.findGroup(file).filter(groups::contains).isPresent())
+              .filter(file ->
+                  StagingBlobStore.isStaged(file)
+                      || FilePack.findGroup(file).filter(groups::contains).isPresent())
               .distinct()
               .toList();
       var _ = ConcurrentCalls.mapAll(files, this::unpackFile);

@@ -79,7 +79,8 @@ public final class BackupWriter {
           "reader_leases",
           "restore",
           "retained_versions",
-          "stream_pack_prefixes", "stream_staging_progress",
+          "stream_pack_prefixes",
+          "stream_staging_progress",
           "takeover_intents",
           "worker_clocks");
 

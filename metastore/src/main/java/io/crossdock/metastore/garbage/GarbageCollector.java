@@ -1,6 +1,5 @@
 package io.crossdock.metastore.garbage;
 
-import io.crossdock.metastore.staging.StagingService;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -16,6 +15,7 @@ import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.metastore.garbage.PinnedVersions.Version;
 import io.crossdock.metastore.garbage.SnapshotPins.PinnedFiles;
+import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.metastore.warehouse.ExportUpload;
 import io.crossdock.metastore.warehouse.WarehouseLease;
 import io.crossdock.metastore.warehouse.WriteIntent;
@@ -162,10 +162,10 @@ public final class GarbageCollector implements AutoCloseable {
   }
 
   public void setStaging(StagingService staging) {
- packs.setBatchReader(staging::readBatch);
- }
+    packs.setBatchReader(staging::readBatch);
+  }
 
- void setDeletionGuard(LongPredicate guard) {
+  void setDeletionGuard(LongPredicate guard) {
     deletionGuard = guard;
   }
 

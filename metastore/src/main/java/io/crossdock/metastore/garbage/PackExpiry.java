@@ -1,25 +1,26 @@
 package io.crossdock.metastore.garbage;
 
-import io.crossdock.catalog.ConcurrentCalls;
-import io.crossdock.metastore.staging.BatchId;
-import io.crossdock.storage.FileBatch;
-import java.io.UncheckedIOException;
-import java.util.Comparator;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
+
+import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.staging.BatchId;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.FilePack;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
@@ -47,8 +48,8 @@ final class PackExpiry {
   /** The unreadable files are collected once for the groups of this many rounds. */
   static final int BATCH_ROUNDS = 5;
 
- /** An upload of staged files starts once it has collected this much. */
- private static final long UPLOAD_BYTES = 2 << 20;
+  /** An upload of staged files starts once it has collected this much. */
+  private static final long UPLOAD_BYTES = 2 << 20;
 
   /** See {@link io.crossdock.metastore.staging.StagingService#readBatch}. */
   interface BatchReader {
@@ -73,7 +74,7 @@ final class PackExpiry {
   private final Executor executor;
   private final Map<String, Progress> progressByDirectory = new HashMap<>();
   private long round;
- private volatile BatchReader batchReader = _ -> null;
+  private volatile BatchReader batchReader = _ -> null;
 
   PackExpiry(MetadataLog log, BlobStore blobStore, Executor executor) {
     this.log = log;
@@ -82,10 +83,10 @@ final class PackExpiry {
   }
 
   void setBatchReader(BatchReader reader) {
- batchReader = reader;
- }
+    batchReader = reader;
+  }
 
- /** Returns the last log index that precedes all packs. */
+  /** Returns the last log index that precedes all packs. */
   static long getUnpackedIndex(MetadataSnapshot snapshot) {
     return snapshot.list(PackGroup.KEYSPACE).keySet().stream()
         .mapToLong(key -> snapshot.getVersion(PackGroup.KEYSPACE.name(), key) - 1)
@@ -112,13 +113,21 @@ final class PackExpiry {
       TablePins tablePins,
       LongPredicate deletionGuard) {
     Map<String, PackGroup> groups = snapshot.list(PackGroup.KEYSPACE);
- Set<String> directories = groups.keySet();
+    Set<String> directories = groups.keySet();
     progressByDirectory.keySet().retainAll(directories);
-    Set<String> unpacked = new HashSet<>(); Map<String, Progress> due = new TreeMap<>(Comparator.comparingLong((String key) -> snapshot.getVersion(PackGroup.KEYSPACE.name(), key)).thenComparing(Comparator.naturalOrder()));
+    Set<String> unpacked = new HashSet<>();
+    Map<String, Progress> due =
+        new TreeMap<>(
+            Comparator.comparingLong(
+                    (String key) -> snapshot.getVersion(PackGroup.KEYSPACE.name(), key))
+                .thenComparing(Comparator.naturalOrder()));
     for (String directory : directories) {
       Progress progress = progressByDirectory.computeIfAbsent(directory, _ -> new Progress());
-      int retainedRounds = requireNonNull(groups.get(directory)).batchIds().isEmpty() ? RETAINED_ROUNDS : STAGED_ROUNDS;
- if (++progress.roundCount == retainedRounds) {
+      int retainedRounds =
+          requireNonNull(groups.get(directory)).batchIds().isEmpty()
+              ? RETAINED_ROUNDS
+              : STAGED_ROUNDS;
+      if (++progress.roundCount == retainedRounds) {
         progress.requiredIndex = snapshot.getIndex();
       }
       boolean isIdle = progress.attempt == null || progress.attempt.isDone();
@@ -151,7 +160,9 @@ final class PackExpiry {
                   || pinnedVersions.stream().anyMatch(version -> version.mayContainFile(file));
       due.forEach((directory, progress) ->
           progress.attempt =
-              CompletableFuture.supplyAsync(() -> tryUnpackGroup(directory, requireNonNull(groups.get(directory)), isNeeded), executor));
+              CompletableFuture.supplyAsync(
+                  () -> tryUnpackGroup(directory, requireNonNull(groups.get(directory)), isNeeded),
+                  executor));
     }
     // A table's files can be in an earlier group than the one that names the table.
     long firstStagedIndex =
@@ -160,14 +171,20 @@ final class PackExpiry {
             .filter(directory -> !unpacked.contains(directory))
             .mapToLong(directory -> snapshot.getVersion(PackGroup.KEYSPACE.name(), directory))
             .reduce(Long.MAX_VALUE, Math::min);
-    unpacked.removeIf(directory -> snapshot.getVersion(PackGroup.KEYSPACE.name(), directory) > firstStagedIndex);
-    if (!unpacked.isEmpty()) { log.update(transaction ->
+    unpacked.removeIf(
+        directory -> snapshot.getVersion(PackGroup.KEYSPACE.name(), directory) > firstStagedIndex);
+    if (!unpacked.isEmpty()) {
+      log.update(transaction ->
           unpacked.forEach(directory -> transaction.remove(PackGroup.KEYSPACE, directory)));
     }
   }
 
-  private boolean tryUnpackGroup(String directory, PackGroup group, Predicate<String> isNeeded) { try {
- if (!group.batchIds().isEmpty()) { uploadBatches(group.batchIds(), isNeeded); return true; }
+  private boolean tryUnpackGroup(String directory, PackGroup group, Predicate<String> isNeeded) {
+    try {
+      if (!group.batchIds().isEmpty()) {
+        uploadBatches(group.batchIds(), isNeeded);
+        return true;
+      }
       List<String> unpacked = new ArrayList<>();
       for (BlobInfo pack : blobStore.list(directory)) {
         // Garbage has the spelling of the directory, which a listing need not keep.
@@ -197,7 +214,9 @@ final class PackExpiry {
       byte[] batch = batchReader.readBatch(id);
       if (batch == null) {
         // It must not stop the deletion of all garbage.
-        LOGGER.error("No master has the staged batch {}, so its files are lost unless they were uploaded", id);
+        LOGGER.error(
+            "No master has the staged batch {}, so its files are lost unless they were uploaded",
+            id);
         continue;
       }
       for (Map.Entry<String, byte[]> file : FileBatch.decodeFiles(batch).entrySet()) {

@@ -1,10 +1,10 @@
 package io.crossdock.metastore.garbage;
 
+import io.crossdock.metadata.Keyspace;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.staging.BatchId;
-import java.util.Objects;
-import io.crossdock.metadata.Keyspace;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The committed {@link io.crossdock.storage.FilePack}s of one directory, which is the key. Later

@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.lease.JobLease;
 import java.util.List;
+
 /**
  * Names a {@link io.crossdock.storage.FileBatch} on the masters.
  *
@@ -17,7 +18,10 @@ public record BatchId(String jobId, long epoch, long logIndex, long number) {
     List<String> parts = Splitter.on('.').splitToList(text);
     Preconditions.checkArgument(parts.size() == 4, "%s is not the name of a batch", text);
     return new BatchId(
-        parts.get(0), Long.parseLong(parts.get(1)), Long.parseLong(parts.get(2)), Long.parseLong(parts.get(3)));
+        parts.get(0),
+        Long.parseLong(parts.get(1)),
+        Long.parseLong(parts.get(2)),
+        Long.parseLong(parts.get(3)));
   }
 
   String format() {

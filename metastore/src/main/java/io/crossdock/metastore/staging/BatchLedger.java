@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /** The batches of one epoch of a job, from their arrival until a commit logs them. Thread-safe. */
 public final class BatchLedger {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchLedger.class);
@@ -31,7 +32,8 @@ public final class BatchLedger {
    * @param logIndex one at which the log has had {@code lease}
    * @param writer see {@link StagingService#storeBatch}
    */
-  public BatchLedger(JobLease lease, long logIndex, BiFunction<BatchId, byte[], CompletableFuture<?>> writer) {
+  public BatchLedger(
+      JobLease lease, long logIndex, BiFunction<BatchId, byte[], CompletableFuture<?>> writer) {
     this.lease = lease;
     this.logIndex = logIndex;
     this.writer = writer;
@@ -48,7 +50,8 @@ public final class BatchLedger {
   public synchronized Unlogged listUnlogged() {
     return new Unlogged(
         List.copyOf(durableIds),
-        new StagingProgress(lease.epoch(), pendingNumbers.isEmpty() ? nextNumber : pendingNumbers.first()));
+        new StagingProgress(
+            lease.epoch(), pendingNumbers.isEmpty() ? nextNumber : pendingNumbers.first()));
   }
 
   public synchronized void markLogged(Unlogged logged) {

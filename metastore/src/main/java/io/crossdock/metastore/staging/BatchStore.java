@@ -1,10 +1,13 @@
 package io.crossdock.metastore.staging;
 
-import java.io.EOFException;
-import java.io.IOException;
+import com.google.common.util.concurrent.Striped;
 import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.LocalFiles;
+import java.io.EOFException;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,13 +17,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileStore;
-import com.google.common.util.concurrent.Striped;
-import java.util.concurrent.locks.Lock;
+
 /** The batches on one master's disk, one file each. Thread-safe; methods block. */
 final class BatchStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchStore.class);
@@ -78,7 +79,8 @@ final class BatchStore {
         || totalBytes > disk.getUsableSpace() / RESERVED_PART_COUNT
         || filesByLocation.size() >= maxFileCount) {
       throw new IOException(
-          "the quota is full, with %d bytes in %d staged files".formatted(sizeBytes.get(), filesByLocation.size()));
+          "the quota is full, with %d bytes in %d staged files"
+              .formatted(sizeBytes.get(), filesByLocation.size()));
     }
     Lock lock = locks.get(id);
     lock.lock();
@@ -134,7 +136,9 @@ final class BatchStore {
     try {
       Batch batch = batches.remove(id);
       if (batch != null) {
-        batch.entries().forEach(entry -> filesByLocation.remove(entry.location(), new StoredFile(id, entry)));
+        batch
+            .entries()
+            .forEach(entry -> filesByLocation.remove(entry.location(), new StoredFile(id, entry)));
         sizeBytes.addAndGet(-batch.sizeBytes());
         Files.deleteIfExists(getPath(id));
       }
@@ -146,7 +150,11 @@ final class BatchStore {
   private void writeBatch(BatchId id, byte[] batch) throws IOException {
     Path path = getPath(id);
     try (FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE)) {
+        FileChannel.open(
+            path,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.WRITE)) {
       LocalFiles.writeFully(channel, 0, batch, 0, batch.length);
       channel.force(false);
       LocalFiles.syncDirectory(directory);
@@ -165,7 +173,10 @@ final class BatchStore {
       throw failure;
     }
     if (batches.containsKey(id)) {
-      LOGGER.warn("The staged batch {} is damaged, and will be copied from another master", id.format(), failure);
+      LOGGER.warn(
+          "The staged batch {} is damaged, and will be copied from another master",
+          id.format(),
+          failure);
       deleteBatch(id);
     }
   }

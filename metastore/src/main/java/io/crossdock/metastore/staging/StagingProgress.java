@@ -1,6 +1,7 @@
 package io.crossdock.metastore.staging;
 
 import io.crossdock.metadata.Keyspace;
+
 /** The batches of a job's epoch below {@code nextNumber} have been logged, or never will be. */
 public record StagingProgress(long epoch, long nextNumber) {
   /** By job id. */

@@ -1,6 +1,5 @@
 package io.crossdock.metastore.staging;
 
-import java.io.IOException;
 import com.google.common.collect.Sets;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataLog;
@@ -12,7 +11,10 @@ import io.crossdock.protocol.stream.StagedFileClient;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
+import io.crossdock.rpc.Response;
+import io.crossdock.rpc.Transport;
 import io.crossdock.storage.StagingBlobStore;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -30,8 +32,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.crossdock.rpc.Transport;
-import io.crossdock.rpc.Response;
+
 /**
  * One master's part in holding the files of checkpoints until they are uploaded. A batch is on a
  * majority of the voting masters before the log names it, so it is as durable as that entry. Each
@@ -44,12 +45,12 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
 
   private static final int THREAD_COUNT = 8;
 
- /** The masters, as this one knows them. */
+  /** The masters, as this one knows them. */
   public interface Masters {
     Voters getVoters();
 
     /** Throws if the master's address is not known yet. Accepts this master's name too. */
- Connection getConnection(String masterName);
+    Connection getConnection(String masterName);
 
     /** Returns false for a master to which nothing large should be sent now. */
     boolean isResponsive(String masterName);
@@ -86,12 +87,24 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
   /** The logged batches that were absent in the previous round, and so are not merely in flight. */
   private Set<BatchId> missingIds = Set.of();
 
-  public StagingService(MasterConfig config, Transport transport, MetadataLog log, Masters masters) throws IOException {
-    this(config.name(), config.dataDirectory().resolve("staged"), BatchStore.DEFAULT_QUOTA_BYTES, transport, log, masters);
+  public StagingService(MasterConfig config, Transport transport, MetadataLog log, Masters masters)
+      throws IOException {
+    this(
+        config.name(),
+        config.dataDirectory().resolve("staged"),
+        BatchStore.DEFAULT_QUOTA_BYTES,
+        transport,
+        log,
+        masters);
   }
 
   StagingService(
-      String localName, Path directory, long quotaBytes, Transport transport, MetadataLog log, Masters masters)
+      String localName,
+      Path directory,
+      long quotaBytes,
+      Transport transport,
+      MetadataLog log,
+      Masters masters)
       throws IOException {
     this.localName = localName;
     this.log = log;
@@ -100,15 +113,25 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
     transport.registerHandler(
         StoreBatch.class,
         (request, origin) ->
-            writeBatch(request.id(), origin.getPayload()).whenComplete((_, failure) -> {
- if (failure == null) { origin.reply(new BatchReply(true)); } else { origin.replyFailure(failure); } }));
+            writeBatch(request.id(), origin.getPayload())
+                .whenComplete((_, failure) -> {
+                  if (failure == null) {
+                    origin.reply(new BatchReply(true));
+                  } else {
+                    origin.replyFailure(failure);
+                  }
+                }));
     transport.registerHandler(
         ReadBatch.class,
         (request, origin) ->
-            handleRead(origin, () -> {
-              byte[] batch = store.readBatch(request.id());
-              origin.reply(new BatchReply(batch != null), ByteBuffer.wrap(batch == null ? new byte[0] : batch));
-            }));
+            handleRead(
+                origin,
+                () -> {
+                  byte[] batch = store.readBatch(request.id());
+                  origin.reply(
+                      new BatchReply(batch != null),
+                      ByteBuffer.wrap(batch == null ? new byte[0] : batch));
+                }));
     transport.registerHandler(StagedFileClient.FindFile.class, this::handleFind);
   }
 
@@ -146,14 +169,15 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
   public byte @Nullable [] findFile(String location, boolean asksAll) throws IOException {
     byte[] content = store.readFile(location);
     try {
- return content == null ? client.findFile(location, asksAll) : content;
- } catch (RuntimeException e) {
- throw new IOException("the other masters are not known yet, and may have " + location, e);
- }
+      return content == null ? client.findFile(location, asksAll) : content;
+    } catch (RuntimeException e) {
+      throw new IOException("the other masters are not known yet, and may have " + location, e);
+    }
   }
 
   /**
-   * Returns a logged batch from any master; null only if each has answered that it lacks it. Blocks.
+   * Returns a logged batch from any master; null only if each has answered that it lacks it.
+   * Blocks.
    */
   public byte @Nullable [] readBatch(BatchId id) throws IOException {
     byte[] batch = store.readBatch(id);
@@ -167,7 +191,10 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
     for (String name : names) {
       try {
         Response<BatchReply> response =
-            masters.getConnection(name).request(Lane.SHORT_QUERY, new ReadBatch(id), BatchReply.class, TIMEOUT).join();
+            masters
+                .getConnection(name)
+                .request(Lane.SHORT_QUERY, new ReadBatch(id), BatchReply.class, TIMEOUT)
+                .join();
         if (response.message().isPresent()) {
           return response.payload();
         }
@@ -196,7 +223,9 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
     snapshot.list(PackGroup.KEYSPACE).values().forEach(group -> loggedIds.addAll(group.batchIds()));
     Set<BatchId> previousIds = missingIds;
     missingIds = Set.copyOf(Sets.difference(loggedIds, storedIds));
-    for (BatchId id : Sets.union(Sets.difference(storedIds, loggedIds), Sets.intersection(missingIds, previousIds))) {
+    for (BatchId id :
+        Sets.union(
+            Sets.difference(storedIds, loggedIds), Sets.intersection(missingIds, previousIds))) {
       try {
         if (loggedIds.contains(id)) {
           byte[] batch = readBatch(id);
@@ -214,7 +243,8 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
 
   private CompletableFuture<?> writeBatch(BatchId id, byte[] batch) {
     if (writers.isShutdown() || !writeBytes.tryAcquire(batch.length)) {
-      return CompletableFuture.failedFuture(new IOException("the disk of master %s takes no further batch".formatted(localName)));
+      return CompletableFuture.failedFuture(
+          new IOException("the disk of master %s takes no further batch".formatted(localName)));
     }
     return CompletableFuture.runAsync(
         () -> {
@@ -234,8 +264,12 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
       return writeBatch(id, batch);
     }
     return masters.isResponsive(masterName)
-        ? masters.getConnection(masterName).request(Lane.STREAM, new StoreBatch(id), BatchReply.class, TIMEOUT, ByteBuffer.wrap(batch))
-        : CompletableFuture.failedFuture(new IOException("master %s does not respond".formatted(masterName)));
+        ? masters
+            .getConnection(masterName)
+            .request(
+                Lane.STREAM, new StoreBatch(id), BatchReply.class, TIMEOUT, ByteBuffer.wrap(batch))
+        : CompletableFuture.failedFuture(
+            new IOException("master %s does not respond".formatted(masterName)));
   }
 
   private void handleFind(StagedFileClient.FindFile request, MessageContext origin) {
@@ -244,12 +278,14 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
       origin.reply(new StagedFileClient.FileFound(sizeBytes));
       return;
     }
-    handleRead(origin, () -> {
-      byte[] content = store.readFile(request.location());
-      origin.reply(
-          new StagedFileClient.FileFound(content == null ? -1 : content.length),
-          ByteBuffer.wrap(content == null ? new byte[0] : content));
-    });
+    handleRead(
+        origin,
+        () -> {
+          byte[] content = store.readFile(request.location());
+          origin.reply(
+              new StagedFileClient.FileFound(content == null ? -1 : content.length),
+              ByteBuffer.wrap(content == null ? new byte[0] : content));
+        });
   }
 
   private void handleRead(MessageContext origin, Action action) {
@@ -263,7 +299,8 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
   }
 
   private static ExecutorService createPool(String name) {
-    return Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofPlatform().daemon().name(name).factory());
+    return Executors.newFixedThreadPool(
+        THREAD_COUNT, Thread.ofPlatform().daemon().name(name).factory());
   }
 
   private List<Connection> listConnections() {

@@ -1,6 +1,5 @@
 package io.crossdock.metastore.stream;
 
-import io.crossdock.metastore.staging.StagingProgress;
 import com.google.common.collect.Sets;
 import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
@@ -9,6 +8,7 @@ import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.staging.StagingProgress;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
@@ -294,7 +294,7 @@ public final class StreamCatalog {
 
   /** Schedules the deletion of the packs of a job whose epoch has ended, or ends now. */
   public static void discardUncommittedPacks(MetadataTransaction transaction, String jobId) {
- transaction.remove(StagingProgress.KEYSPACE, jobId);
+    transaction.remove(StagingProgress.KEYSPACE, jobId);
     transaction
         .get(PACK_PREFIXES, jobId)
         .ifPresent(prefix -> {

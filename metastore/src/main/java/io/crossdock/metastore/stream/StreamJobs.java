@@ -38,13 +38,15 @@ public final class StreamJobs {
 
   /** Returns the shortest interval of the job's sources. */
   public static Duration getCheckpointInterval(MetadataView view, String jobId) {
- return streamSources(view, jobId)
-.map(StreamOptions::getCheckpointInterval)
+    return streamSources(view, jobId)
+        .map(StreamOptions::getCheckpointInterval)
         .min(Comparator.naturalOrder())
         .orElse(StreamOptions.DEFAULT_CHECKPOINT_INTERVAL);
   }
 
-  /** Returns true if one of the job's sources {@linkplain StreamOptions#stagesCheckpoints says so}. */
+  /**
+   * Returns true if one of the job's sources {@linkplain StreamOptions#stagesCheckpoints says so}.
+   */
   public static boolean stagesCheckpoints(MetadataView view, String jobId) {
     return streamSources(view, jobId).anyMatch(StreamOptions::stagesCheckpoints);
   }

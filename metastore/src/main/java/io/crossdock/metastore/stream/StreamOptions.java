@@ -33,7 +33,7 @@ public final class StreamOptions {
   public static final String UPDATE_MODE = "update_mode";
   public static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
   public static final String CHECKPOINT_STORAGE = "checkpoint_storage";
- public static final String ALLOW_DUPLICATES = "allow_duplicates";
+  public static final String ALLOW_DUPLICATES = "allow_duplicates";
 
   private static final int DEFAULT_PARALLELISM = 8;
 
@@ -66,7 +66,9 @@ public final class StreamOptions {
                 StartupOptions.MODE,
                 StartupOptions.TIMESTAMP,
                 StartupOptions.GROUP_ID,
-                PARALLELISM, CHECKPOINT_STORAGE, CHECKPOINT_INTERVAL)));
+                PARALLELISM,
+                CHECKPOINT_STORAGE,
+                CHECKPOINT_INTERVAL)));
     checkConnectionOptions("source", source);
     checkAlterableOptions(source);
     if ((SourceEncoding.parseOptions(options).envelope() == SourceEncoding.Envelope.NONE)
@@ -113,7 +115,8 @@ public final class StreamOptions {
             EventFormat.listUnitOptionNames(source.columns()),
             Set.of(
                 PARALLELISM,
-                CHECKPOINT_INTERVAL, CHECKPOINT_STORAGE,
+                CHECKPOINT_INTERVAL,
+                CHECKPOINT_STORAGE,
                 EventFormat.NUMERIC_TIME_ZONE,
                 SourceEncoding.TOMBSTONE_ORDER,
                 SourceEncoding.DECIMAL_HANDLING_MODE,
@@ -152,7 +155,9 @@ public final class StreamOptions {
   private static void checkAlterableOptions(SourceDefinition source) {
     var _ = EventFormat.parseOptions(source.options());
     var _ = SourceEncoding.parseOptions(source.options());
-    getParallelism(source); stagesCheckpoints(source); if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
+    getParallelism(source);
+    stagesCheckpoints(source);
+    if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
       throw createInvalid(
           "%s '%s' is below the minimum of %d ms"
               .formatted(
@@ -200,10 +205,10 @@ public final class StreamOptions {
 
   /**
    * Returns true if the files of checkpoints commit on the masters' disks, and are uploaded later.
-   * That keeps the blob store's latency and stalls out of the freshness. It is off by default, because
-   * each master receives every byte of the job, which has not been measured on a large cluster. Turn
-   * it on for a source on S3 that needs a freshness below 2 s, and writes a few MB/s at most. See
-   * journal/staged-checkpoints.md.
+   * That keeps the blob store's latency and stalls out of the freshness. It is off by default,
+   * because each master receives every byte of the job, which has not been measured on a large
+   * cluster. Turn it on for a source on S3 that needs a freshness below 2 s, and writes a few MB/s
+   * at most. See journal/staged-checkpoints.md.
    */
   public static boolean stagesCheckpoints(SourceDefinition source) {
     return parseSwitch(source.options(), CHECKPOINT_STORAGE, "blob_store", "masters");

@@ -1,5 +1,9 @@
 package io.crossdock.metastore.staging;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.crossdock.metadata.InMemoryMetadataLog;
 import io.crossdock.metadata.raft.Voters;
 import io.crossdock.metastore.garbage.PackGroup;
@@ -25,9 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** Three masters with real sockets and disks, and one log. */
 class StagingServiceTest {
   private static final List<String> NAMES = List.of("first", "second", "third");
@@ -47,7 +49,11 @@ class StagingServiceTest {
     for (String name : NAMES) {
       startMaster(name, Long.MAX_VALUE);
     }
-    ledger = new BatchLedger(LEASE, log.getLocalSnapshot().getIndex(), (id, batch) -> getService("first").storeBatch(id, batch));
+    ledger =
+        new BatchLedger(
+            LEASE,
+            log.getLocalSnapshot().getIndex(),
+            (id, batch) -> getService("first").storeBatch(id, batch));
   }
 
   @AfterEach
@@ -64,7 +70,9 @@ class StagingServiceTest {
     assertThat(ledger.listUnlogged().ids()).hasSize(1);
 
     startMaster("second", CONTENT.length + 1000);
-    assertThatThrownBy(() -> stageFile("c").join()).as("a full quota").isInstanceOf(CompletionException.class);
+    assertThatThrownBy(() -> stageFile("c").join())
+        .as("a full quota")
+        .isInstanceOf(CompletionException.class);
     assertThat(getService("second").findFile("a", false)).isEqualTo(CONTENT);
   }
 
@@ -107,8 +115,10 @@ class StagingServiceTest {
   @Test
   void batchStaysUntilItIsUploadedOrCanNeverBeLogged() throws IOException {
     // With two masters, no write is still in flight after the reply.
- stopMaster("third");
- stageFile("uploaded").join(); logBatches(); stageFile("unlogged").join();
+    stopMaster("third");
+    stageFile("uploaded").join();
+    logBatches();
+    stageFile("unlogged").join();
     reconcileAll();
     assertThat(getService("first").findFile("uploaded", true)).isNotNull();
 
@@ -127,7 +137,8 @@ class StagingServiceTest {
     stopMaster("third");
     assertThat(getService("first").findFile("absent", true)).isNull();
     stopMaster("second");
-    assertThatThrownBy(() -> getService("first").findFile("absent", true)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> getService("first").findFile("absent", true))
+        .isInstanceOf(IOException.class);
   }
 
   private CompletableFuture<?> stageFile(String location) {
@@ -156,7 +167,8 @@ class StagingServiceTest {
   }
 
   private void startMaster(String name, long quotaBytes) throws IOException {
-    NettyTransport transport = NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), "secret", 1));
+    NettyTransport transport =
+        NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), "secret", 1));
     transports.put(name, transport);
     StagingService.Masters masters =
         new StagingService.Masters() {
@@ -167,7 +179,8 @@ class StagingServiceTest {
 
           @Override
           public Connection getConnection(String masterName) {
-            return transport.getConnection(requireNonNull(transports.get(masterName)).getLocalAddress());
+            return transport.getConnection(
+                requireNonNull(transports.get(masterName)).getLocalAddress());
           }
 
           @Override
@@ -175,7 +188,9 @@ class StagingServiceTest {
             return true;
           }
         };
-    services.put(name, new StagingService(name, directory.resolve(name), quotaBytes, transport, log, masters));
+    services.put(
+        name,
+        new StagingService(name, directory.resolve(name), quotaBytes, transport, log, masters));
     transport.startAccepting();
   }
 

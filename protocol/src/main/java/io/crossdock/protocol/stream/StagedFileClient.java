@@ -1,9 +1,10 @@
 package io.crossdock.protocol.stream;
 
-import java.io.IOException;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.Response;
 import io.crossdock.storage.StagingBlobStore;
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.rpc.Response;
+
 /**
  * Reads staged files from the masters. It asks all at once, so a master that is frozen or behind
  * delays no read. Thread-safe.
@@ -50,7 +51,8 @@ public final class StagedFileClient implements StagingBlobStore.Holders {
     boolean isPresent = false;
     for (int pendingCount = connections.size(); pendingCount > 0; pendingCount--) {
       boolean isAbsent = !isPresent && absentCount > connections.size() / 2;
-      Answer answer = isAbsent && !asksAll ? null : takeAnswer(answers, isAbsent ? MINORITY_TIMEOUT : TIMEOUT);
+      Answer answer =
+          isAbsent && !asksAll ? null : takeAnswer(answers, isAbsent ? MINORITY_TIMEOUT : TIMEOUT);
       if (answer == null) {
         break;
       }
@@ -82,12 +84,14 @@ public final class StagedFileClient implements StagingBlobStore.Holders {
         .whenComplete((response, _) -> answers.add(new Answer(master, response)));
   }
 
-  private static @Nullable Answer takeAnswer(BlockingQueue<Answer> answers, Duration timeout) throws IOException {
+  private static @Nullable Answer takeAnswer(BlockingQueue<Answer> answers, Duration timeout)
+      throws IOException {
     try {
       return answers.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw (IOException) new InterruptedIOException("interrupted while reading a staged file").initCause(e);
+      throw (IOException)
+          new InterruptedIOException("interrupted while reading a staged file").initCause(e);
     }
   }
 }

@@ -53,7 +53,9 @@ public sealed interface StreamCommand {
       int workerIndex,
       List<OutputState> outputs,
       CheckpointInterval interval,
-      @Nullable String packPrefix, boolean stagesFiles, int clusterVersion) {
+      @Nullable String packPrefix,
+      boolean stagesFiles,
+      int clusterVersion) {
     /** Returns the index of the worker that reads a partition. */
     public int getReaderIndex(String sourceId, int partitionId) {
       return (firstReaderIndexes.getOrDefault(sourceId, 0) + partitionId) % workers.size();

@@ -1,7 +1,5 @@
 package io.crossdock.scheduler.membership;
 
-import io.crossdock.metadata.raft.Voters;
-import io.crossdock.metastore.staging.StagingService;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -10,8 +8,10 @@ import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MasterSet;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metadata.raft.Voters;
 import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Failures;

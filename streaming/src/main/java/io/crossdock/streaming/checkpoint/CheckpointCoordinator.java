@@ -1,10 +1,10 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.staging.BatchLedger;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.staging.BatchLedger;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.OutputFailedException;
@@ -19,7 +19,6 @@ import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.streaming.placement.JobHistory;
-import io.crossdock.streaming.placement.PackPolicy;
 import io.crossdock.streaming.placement.Placement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -143,7 +142,9 @@ public final class CheckpointCoordinator {
       Environment environment,
       MetadataLog log,
       StreamTables tables,
-      Executor executor, JobHistory history, BatchLedger ledger) {
+      Executor executor,
+      JobHistory history,
+      BatchLedger ledger) {
     this.environment = environment;
     this.log = log;
     this.tables = tables;
@@ -289,7 +290,9 @@ public final class CheckpointCoordinator {
     deployments.startDeployments(
         starts,
         settings,
-        checkpointLog.getWorkerPackPrefix(), checkpointLog.stagesFiles(), getNowMillis(),
+        checkpointLog.getWorkerPackPrefix(),
+        checkpointLog.stagesFiles(),
+        getNowMillis(),
         getNowMillis() + Math.min(intervalMillis, MAX_FIRST_INTERVAL_MILLIS),
         this::handleOutputFailure);
   }

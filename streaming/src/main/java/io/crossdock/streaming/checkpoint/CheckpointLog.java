@@ -1,8 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.StreamJobs;
-import io.crossdock.metastore.staging.BatchLedger;
-import io.crossdock.metastore.staging.StagingProgress;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -10,6 +7,8 @@ import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.staging.BatchLedger;
+import io.crossdock.metastore.staging.StagingProgress;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;
@@ -18,6 +17,7 @@ import io.crossdock.metastore.stream.PackPrefix;
 import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.transaction.CommitQueue;
 import io.crossdock.plan.stream.StateFileManifest;
@@ -60,8 +60,8 @@ final class CheckpointLog {
   private final Map<String, Integer> commitCounts = new HashMap<>();
   private final String packPrefix;
   private final BatchLedger ledger;
- private boolean hasWorkerPacks;
- private boolean stagesFiles;
+  private boolean hasWorkerPacks;
+  private boolean stagesFiles;
   private long packCount;
 
   private final List<AbandonedFiles> abandonedFiles = new ArrayList<>();
@@ -75,8 +75,9 @@ final class CheckpointLog {
   private long committedMicros;
 
   /** {@code executor} prepares the commits of several tables concurrently. */
-  CheckpointLog(MetadataLog log, StreamTables tables, JobLease lease, Executor executor, BatchLedger ledger) {
- this.ledger = ledger;
+  CheckpointLog(
+      MetadataLog log, StreamTables tables, JobLease lease, Executor executor, BatchLedger ledger) {
+    this.ledger = ledger;
     this.log = log;
     commitQueue = new CommitQueue(log, lease.masterName(), COMMIT_TICKET_TIMEOUT, executor);
     this.tables = tables;
@@ -96,7 +97,8 @@ final class CheckpointLog {
 
   /** Returns true if the next epoch would make its files durable in another way. */
   boolean hasOutdatedDurability(MetadataSnapshot snapshot) {
-    return stagesFiles != StreamJobs.stagesCheckpoints(snapshot, lease.jobId()) || (!stagesFiles && hasWorkerPacks != PackPolicy.needsWorkerPacks(snapshot));
+    return stagesFiles != StreamJobs.stagesCheckpoints(snapshot, lease.jobId())
+        || (!stagesFiles && hasWorkerPacks != PackPolicy.needsWorkerPacks(snapshot));
   }
 
   /** Returns the id of the job's next checkpoint. */
@@ -131,8 +133,8 @@ final class CheckpointLog {
                   previous.lastCheckpoint());
           transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
           stagesFiles = StreamJobs.stagesCheckpoints(snapshot, lease.jobId());
- hasWorkerPacks = !stagesFiles && PackPolicy.needsWorkerPacks(snapshot);
- if (hasWorkerPacks || (BlobStores.isRemote(packPrefix) && !stagesFiles)) {
+          hasWorkerPacks = !stagesFiles && PackPolicy.needsWorkerPacks(snapshot);
+          if (hasWorkerPacks || (BlobStores.isRemote(packPrefix) && !stagesFiles)) {
             transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
           }
           return progress;
@@ -158,7 +160,8 @@ final class CheckpointLog {
 
   /** Makes the next commits discard the files that their packs can have for {@code stopped}. */
   void recordStop(RunningDeployment stopped) {
-    if (hasWorkerPacks || stagesFiles) { long lastId = stopped.getInterval().checkpointId();
+    if (hasWorkerPacks || stagesFiles) {
+      long lastId = stopped.getInterval().checkpointId();
       List<String> directories = new ArrayList<>();
       for (StreamOutput output : stopped.getPlan().outputs()) {
         // The last commit has omitted a stale output.
@@ -225,7 +228,7 @@ final class CheckpointLog {
       CheckpointStatistics statistics,
       Supplier<CheckpointSummary> summary) {
     boolean isPacked = !stagesFiles && (hasWorkerPacks || needsMetadataPack);
- List<BatchLedger.Unlogged> loggedBatches = new ArrayList<>();
+    List<BatchLedger.Unlogged> loggedBatches = new ArrayList<>();
     long checkpointId = nextCheckpointId;
     List<PendingCheckpoint> checkpoints =
         deployments.stream().map(RunningDeployment::getCheckpoint).toList();
@@ -263,7 +266,12 @@ final class CheckpointLog {
       Consumer<StreamTables> swap =
           writer -> changedTables.swapTables(writer, transaction, erasedTableIds);
       long swapStartNanos = System.nanoTime();
-      if (stagesFiles) { tables.prepareStaged(lease.jobId() + "-" + checkpointId + "-m" + packCount++, swap, ledger::stageBatch); loggedBatches.add(writeBatches(transaction, changedTables.getTableIds())); } else if (isPacked) { tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
+      if (stagesFiles) {
+        tables.prepareStaged(
+            lease.jobId() + "-" + checkpointId + "-m" + packCount++, swap, ledger::stageBatch);
+        loggedBatches.add(writeBatches(transaction, changedTables.getTableIds()));
+      } else if (isPacked) {
+        tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
       } else {
         swap.accept(tables);
       }
@@ -297,8 +305,10 @@ final class CheckpointLog {
     checkpoints.forEach(checkpoint ->
         committedMicros = Math.max(committedMicros, checkpoint.getNextInterval().nowMicros()));
     abandonedFiles.removeIf(files -> files.lastPackId() <= checkpointId);
-    if (stagesFiles) { ledger.markLogged(loggedBatches.getLast()); }
- nextCheckpointId++;
+    if (stagesFiles) {
+      ledger.markLogged(loggedBatches.getLast());
+    }
+    nextCheckpointId++;
   }
 
   /** Makes {@code transaction} conditional on the entries of the members that are not stale. */
@@ -318,13 +328,16 @@ final class CheckpointLog {
   }
 
   /**
-   * Logs all batches that are durable, also those of deployments that do not commit now. The deletion
-   * of their files then follows the upload.
+   * Logs all batches that are durable, also those of deployments that do not commit now. The
+   * deletion of their files then follows the upload.
    */
   private BatchLedger.Unlogged writeBatches(MetadataTransaction transaction, Set<String> tableIds) {
     BatchLedger.Unlogged batches = ledger.listUnlogged();
     if (!batches.ids().isEmpty() || !tableIds.isEmpty()) {
-      transaction.put(PackGroup.KEYSPACE, packPrefix + nextCheckpointId, new PackGroup(List.copyOf(tableIds), batches.ids()));
+      transaction.put(
+          PackGroup.KEYSPACE,
+          packPrefix + nextCheckpointId,
+          new PackGroup(List.copyOf(tableIds), batches.ids()));
       transaction.put(StagingProgress.KEYSPACE, lease.jobId(), batches.progress());
       discardAbandonedFiles(transaction);
     }

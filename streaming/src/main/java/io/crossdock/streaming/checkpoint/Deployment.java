@@ -135,7 +135,8 @@ record Deployment(
       boolean isAttached,
       Map<String, Integer> firstReaderIndexes,
       CheckpointInterval interval,
-      @Nullable String packPrefix, boolean stagesFiles) {
+      @Nullable String packPrefix,
+      boolean stagesFiles) {
     List<List<StreamCommand.OutputState>> outputStates =
         outputs.stream().map(output -> buildOutputStates(start.snapshot(), output)).toList();
     Map<String, SourceDefinition> sources = start.getSources();
@@ -149,7 +150,9 @@ record Deployment(
                 workers,
                 index,
                 outputStates.stream().map(states -> states.get(index)).toList(),
-                interval, packPrefix, stagesFiles,
+                interval,
+                packPrefix,
+                stagesFiles,
                 ClusterVersion.getVersion(start.snapshot())))
         .toList();
   }

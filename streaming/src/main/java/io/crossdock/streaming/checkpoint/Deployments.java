@@ -169,7 +169,8 @@ final class Deployments {
   void startDeployments(
       List<DeploymentStart> starts,
       Deployment.IntervalSettings settings,
-      @Nullable String packPrefix, boolean stagesFiles,
+      @Nullable String packPrefix,
+      boolean stagesFiles,
       long nowMillis,
       long dueMillis,
       Consumer<RuntimeException> failureHandler) {
@@ -203,7 +204,8 @@ final class Deployments {
         CheckpointInterval interval = plan.buildInterval(log, start.firstCheckpointId(), settings);
         boolean isAttached = startsAttached(start);
         commands.add(
-            plan.buildCommands(start, isAttached, firstReaderIndexes, interval, packPrefix, stagesFiles));
+            plan.buildCommands(
+                start, isAttached, firstReaderIndexes, interval, packPrefix, stagesFiles));
         hasAttachedStart |= isAttached;
         running.put(
             plan.id().number(),

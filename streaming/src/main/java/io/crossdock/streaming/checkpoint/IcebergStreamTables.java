@@ -1,12 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
 import io.crossdock.catalog.ConcurrentCalls;
-import io.crossdock.storage.FileBatch;
-import io.crossdock.storage.StagingBlobStore;
-import io.crossdock.storage.StagingBuffer;
-import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.ErrorRetraction;
 import io.crossdock.catalog.TableChange;
@@ -34,8 +28,12 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
+import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.FilePack;
 import io.crossdock.storage.PackingBlobStore;
+import io.crossdock.storage.StagingBlobStore;
+import io.crossdock.storage.StagingBuffer;
+import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -47,7 +45,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,12 +125,21 @@ public final class IcebergStreamTables implements StreamTables {
   }
 
   @Override
-  public void prepareStaged(String bufferName, Consumer<StreamTables> preparation, Function<byte[], CompletableFuture<?>> stager) {
+  public void prepareStaged(
+      String bufferName,
+      Consumer<StreamTables> preparation,
+      Function<byte[], CompletableFuture<?>> stager) {
     StagingBlobStore staging = warehouse.blobStore().getStaging();
     try (StagingBuffer buffer = staging.openBuffer(bufferName)) {
-      preparation.accept(new IcebergStreamTables(store.withMetadataDirectories(buffer::resolveDirectory), pins, warehouse));
+      preparation.accept(
+          new IcebergStreamTables(
+              store.withMetadataDirectories(buffer::resolveDirectory), pins, warehouse));
       Map<String, byte[]> files = buffer.takeFiles();
-      if (!files.isEmpty() && !stager.apply(FileBatch.encodeFiles(files)).handle((_, failure) -> failure == null).join()) {
+      if (!files.isEmpty()
+          && !stager
+              .apply(FileBatch.encodeFiles(files))
+              .handle((_, failure) -> failure == null)
+              .join()) {
         var _ = ConcurrentCalls.mapAll(files.entrySet(), file -> writeUnstaged(staging, file));
       }
     }
@@ -142,11 +151,14 @@ public final class IcebergStreamTables implements StreamTables {
       return file.getKey();
     } catch (IOException failure) {
       throw new QueryException(
-          SqlState.IO_ERROR, "could not write table metadata %s: %s".formatted(file.getKey(), failure), failure);
+          SqlState.IO_ERROR,
+          "could not write table metadata %s: %s".formatted(file.getKey(), failure),
+          failure);
     }
   }
 
-  @Override public SnapshotPins.Pin acquirePin() {
+  @Override
+  public SnapshotPins.Pin acquirePin() {
     return pins.acquirePin();
   }
 

@@ -1,7 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
@@ -16,7 +14,9 @@ import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
 import io.crossdock.vector.QueryException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The table operations of a coordinator. Thread-safe. They block, and make nothing visible. */
@@ -60,7 +60,10 @@ public interface StreamTables {
    * Like {@link #preparePacked}, but passes the files to {@code stager} as a batch. If its future
    * fails, they are written to the blob store.
    */
-  void prepareStaged(String bufferName, Consumer<StreamTables> preparation, Function<byte[], CompletableFuture<?>> stager);
+  void prepareStaged(
+      String bufferName,
+      Consumer<StreamTables> preparation,
+      Function<byte[], CompletableFuture<?>> stager);
 
   /**
    * Returns the location of a version without rows, whose snapshots still have the removed files.

@@ -1,7 +1,5 @@
 package io.crossdock.streaming.placement;
 
-import io.crossdock.storage.BlobStores;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.metadata.MetadataView;
 import java.time.Duration;
 
@@ -24,7 +22,7 @@ public final class PackPolicy {
 
   /** Returns true if the workers and the master of every job should write packs. */
   public static boolean needsWorkerPacks(MetadataView view) {
-    return  SmallOutputs.hasManyOutputs(view);
+    return SmallOutputs.hasManyOutputs(view);
   }
 
   /**

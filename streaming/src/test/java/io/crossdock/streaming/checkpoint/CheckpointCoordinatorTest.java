@@ -361,11 +361,15 @@ class CheckpointCoordinatorTest {
       log.update(transaction ->
           transaction.get(JobLease.KEYSPACE, JOB_ID).orElseThrow().advanceEpoch(transaction));
       JobLease lease = log.readSnapshot().get(JobLease.KEYSPACE, JOB_ID).orElseThrow();
- CheckpointCoordinator coordinator = new CheckpointCoordinator(lease,
+      CheckpointCoordinator coordinator =
+          new CheckpointCoordinator(
+              lease,
               new SimulatedEnvironment(),
               createLimitedLog(),
               tables,
-              Runnable::run, history, CheckpointSimulation.createLedger(lease));
+              Runnable::run,
+              history,
+              CheckpointSimulation.createLedger(lease));
 
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
           && nowMillis < endMillis) {

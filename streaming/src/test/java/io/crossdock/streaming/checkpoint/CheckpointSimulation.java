@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.staging.BatchLedger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.staging.BatchLedger;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -158,10 +158,10 @@ final class CheckpointSimulation {
   }
 
   static BatchLedger createLedger(JobLease lease) {
- return new BatchLedger(lease, 0, (_, _) -> CompletableFuture.completedFuture(true));
- }
+    return new BatchLedger(lease, 0, (_, _) -> CompletableFuture.completedFuture(true));
+  }
 
- static StreamOutput createOutput(
+  static StreamOutput createOutput(
       String id,
       StreamPlan plan,
       Map<String, String> joinedTableIds,
@@ -425,7 +425,8 @@ final class CheckpointSimulation {
               this,
               tables,
               Runnable::run,
-              histories.computeIfAbsent(lease.masterName(), _ -> new JobHistory()), createLedger(lease));
+              histories.computeIfAbsent(lease.masterName(), _ -> new JobHistory()),
+              createLedger(lease));
     }
 
     void deliverEvent(Event event) {

@@ -1,8 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +17,7 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
+import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.HashMap;
@@ -28,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Tables whose files hold event ids. A file exists until the simulation deletes it as garbage. */
@@ -173,11 +173,15 @@ final class SimulatedTables implements StreamTables {
   }
 
   @Override
-  public void prepareStaged(String bufferName, Consumer<StreamTables> preparation, Function<byte[], CompletableFuture<?>> stager) {
+  public void prepareStaged(
+      String bufferName,
+      Consumer<StreamTables> preparation,
+      Function<byte[], CompletableFuture<?>> stager) {
     preparation.accept(this);
   }
 
-  @Override public void preparePacked(String packLocation, Consumer<StreamTables> preparation) {
+  @Override
+  public void preparePacked(String packLocation, Consumer<StreamTables> preparation) {
     preparation.accept(this);
   }
 

@@ -1,7 +1,6 @@
 package io.crossdock.worker.stream;
 
 import io.crossdock.execution.operator.Resources;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.plan.CpuShare;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deployments of one epoch of a stream job on this worker, what they share, and their
@@ -34,7 +34,7 @@ final class DeployedJob {
   private final JobEpoch epoch;
   private final Connection master;
   private final CheckpointPacks packs;
- private final @Nullable FileStager stager;
+  private final @Nullable FileStager stager;
   private final SourceTasks sourceTasks = new SourceTasks(this);
   private final Map<Integer, LocalDeployment> deployments = new HashMap<>();
 
@@ -44,7 +44,9 @@ final class DeployedJob {
     this.master = master;
     epoch = first.id().job();
     packs = new CheckpointPacks(worker, first.packPrefix(), first.workerIndex());
- stager = first.stagesFiles() ? new FileStager(worker, epoch, first.workerIndex(), master) : null; }
+    stager =
+        first.stagesFiles() ? new FileStager(worker, epoch, first.workerIndex(), master) : null;
+  }
 
   WorkerContext getWorker() {
     return worker;
@@ -55,10 +57,10 @@ final class DeployedJob {
   }
 
   @Nullable FileStager getStager() {
- return stager;
- }
+    return stager;
+  }
 
- CheckpointPacks getPacks() {
+  CheckpointPacks getPacks() {
     return packs;
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+
 /**
  * Makes the files of one epoch on this worker durable on the masters, in one batch at a time. What
  * they refuse goes to the blob store. Thread-safe.
@@ -28,7 +29,9 @@ final class FileStager implements AutoCloseable {
   private final Connection master;
   private final StagingBuffer buffer;
 
-  /** Completes when all batches so far are durable. After a failure, every later flush fails too. */
+  /**
+   * Completes when all batches so far are durable. After a failure, every later flush fails too.
+   */
   private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(true);
 
   /** Whether {@link #lastFlush} has yet to take its files. */
@@ -40,7 +43,11 @@ final class FileStager implements AutoCloseable {
     this.worker = worker;
     this.job = job;
     this.master = master;
-    buffer = worker.blobStore().getStaging().openBuffer("%s-%d-%d".formatted(job.jobId(), job.epoch(), workerIndex));
+    buffer =
+        worker
+            .blobStore()
+            .getStaging()
+            .openBuffer("%s-%d-%d".formatted(job.jobId(), job.epoch(), workerIndex));
   }
 
   /** See {@link StagingBuffer#resolveDirectory}. */
@@ -75,9 +82,15 @@ final class FileStager implements AutoCloseable {
       return CompletableFuture.completedFuture(null);
     }
     return master
-        .request(Lane.STREAM, new StageFiles(job), StageFiles.Staged.class, TIMEOUT, ByteBuffer.wrap(FileBatch.encodeFiles(files)))
+        .request(
+            Lane.STREAM,
+            new StageFiles(job),
+            StageFiles.Staged.class,
+            TIMEOUT,
+            ByteBuffer.wrap(FileBatch.encodeFiles(files)))
         .<Void>thenApply(_ -> null)
-        .exceptionallyCompose(failure -> isClosed ? CompletableFuture.failedFuture(failure) : uploadFiles(files))
+        .exceptionallyCompose(
+            failure -> isClosed ? CompletableFuture.failedFuture(failure) : uploadFiles(files))
         .thenRun(() -> buffer.releaseFiles(files));
   }
 

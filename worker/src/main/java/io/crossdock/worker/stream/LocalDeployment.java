@@ -107,8 +107,10 @@ final class LocalDeployment {
   /** Returns the directory to use instead of {@code parent}, which can be in a pack. */
   String resolveDirectory(String outputId, long checkpointId, String parent) {
     FileStager stager = job.getStager();
- if (stager != null && !rewritingOutputIds.contains(outputId)) { return stager.resolveDirectory(parent); }
- Long packId = packIds.get(checkpointId);
+    if (stager != null && !rewritingOutputIds.contains(outputId)) {
+      return stager.resolveDirectory(parent);
+    }
+    Long packId = packIds.get(checkpointId);
     return packId == null || rewritingOutputIds.contains(outputId)
         ? parent
         : job.getPacks().resolveDirectory(packId, parent);
@@ -235,7 +237,10 @@ final class LocalDeployment {
       return;
     }
     FileStager stager = job.getStager();
- (stager == null ? job.getPacks().recordReport(getPackId(report.checkpointId())) : stager.flushFiles()).thenRun(() -> sendReport(report))
+    (stager == null
+            ? job.getPacks().recordReport(getPackId(report.checkpointId()))
+            : stager.flushFiles())
+        .thenRun(() -> sendReport(report))
         .exceptionally(failure -> {
           reportFailure(List.of(), failure);
           return null;
