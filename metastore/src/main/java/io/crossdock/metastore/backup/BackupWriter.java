@@ -80,6 +80,7 @@ public final class BackupWriter {
           "restore",
           "retained_versions",
           "stream_pack_prefixes",
+          "stream_staging_progress",
           "takeover_intents",
           "worker_clocks");
 

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.ErrorRetraction;
 import io.crossdock.catalog.TableChange;
@@ -27,8 +28,12 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
+import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.FilePack;
 import io.crossdock.storage.PackingBlobStore;
+import io.crossdock.storage.StagingBlobStore;
+import io.crossdock.storage.StagingBuffer;
+import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -40,7 +45,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +120,39 @@ public final class IcebergStreamTables implements StreamTables {
       throw new QueryException(
           SqlState.IO_ERROR,
           "could not write table metadata %s: %s".formatted(packLocation, failure),
+          failure);
+    }
+  }
+
+  @Override
+  public void prepareStaged(
+      String bufferName,
+      Consumer<StreamTables> preparation,
+      Function<byte[], CompletableFuture<?>> stager) {
+    StagingBlobStore staging = warehouse.blobStore().getStaging();
+    try (StagingBuffer buffer = staging.openBuffer(bufferName)) {
+      preparation.accept(
+          new IcebergStreamTables(
+              store.withMetadataDirectories(buffer::resolveDirectory), pins, warehouse));
+      Map<String, byte[]> files = buffer.takeFiles();
+      if (!files.isEmpty()
+          && !stager
+              .apply(FileBatch.encodeFiles(files))
+              .handle((_, failure) -> failure == null)
+              .join()) {
+        var _ = ConcurrentCalls.mapAll(files.entrySet(), file -> writeUnstaged(staging, file));
+      }
+    }
+  }
+
+  private static String writeUnstaged(StagingBlobStore staging, Map.Entry<String, byte[]> file) {
+    try {
+      staging.writeUnstaged(file.getKey(), file.getValue());
+      return file.getKey();
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR,
+          "could not write table metadata %s: %s".formatted(file.getKey(), failure),
           failure);
     }
   }
