@@ -48,7 +48,14 @@ The last row made medium queries 15% slower, so **the target of 1,000 requests i
 
 The last stage takes 0.1 s. The slow worker's first two minimum grants alone exceed that, and late tasks are found only by a tick of 100 ms.
 
-OTHER_SIZES
+The mix at other sizes, before and with all three mechanisms. The table is scanned from files, and the cluster is 11 to 18% busy:
+
+| Workers × cores; rows per core; queries/s | p95, s | q14: last worker against the median one |
+| --- | --- | --- |
+| 40 × 1; 170 million; 0.1 | 11.6 → 7.2 | 1.26 → 1.08 |
+| 1,000 × 1; 7 million; 2 | 1.17 → 0.79 | 3.0 → 1.7 |
+
+**None of this has been confirmed on separate machines.**
 
 ## What went wrong
 
