@@ -287,7 +287,9 @@ final class BlockFetcher {
               options.firstPartition(),
               options.endPartition(),
               options.blockNumbers(),
-              getNextPageBytes(), options.ioClass(), options.partitions());
+              getNextPageBytes(),
+              options.ioClass(),
+              options.partitions());
       Request request = new Request(message, queue, cursors);
       pendingRequests.add(request);
       requestedBytes += message.maxBytes();

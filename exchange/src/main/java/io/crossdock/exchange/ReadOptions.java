@@ -43,7 +43,10 @@ public record ReadOptions(
         isOrdered,
         prefetchBytes,
         blockNumbers,
-        Lanes.getLane(ioClass), null, null, null);
+        Lanes.getLane(ioClass),
+        null,
+        null,
+        null);
   }
 
   public ReadOptions(
@@ -59,12 +62,25 @@ public record ReadOptions(
         isOrdered,
         prefetchBytes,
         blockNumbers,
-        newLane, route, rangeHolders, partitions);
+        newLane,
+        route,
+        rangeHolders,
+        partitions);
   }
 
   /** Relays and range copies serve only whole ranges, so the result uses neither. */
   public ReadOptions withPartitions(int[] selected) {
-    return new ReadOptions(firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, null, lane, null, null, selected);
+    return new ReadOptions(
+        firstPartition,
+        endPartition,
+        ioClass,
+        isOrdered,
+        prefetchBytes,
+        null,
+        lane,
+        null,
+        null,
+        selected);
   }
 
   public ReadOptions withRangeHolders(@Nullable RangeHolders holders) {
@@ -76,7 +92,9 @@ public record ReadOptions(
         prefetchBytes,
         blockNumbers,
         lane,
-        route, holders, partitions);
+        route,
+        holders,
+        partitions);
   }
 
   /** Ignores a route that lacks some of the partitions. */
@@ -93,7 +111,9 @@ public record ReadOptions(
             prefetchBytes,
             blockNumbers,
             lane,
-            newRoute, rangeHolders, partitions);
+            newRoute,
+            rangeHolders,
+            partitions);
   }
 
   /** Reads all partitions of all segments in order. */

@@ -1,12 +1,12 @@
 package io.crossdock.exchange;
 
-import java.util.stream.IntStream;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The frames of a segment, ordered by partition and then by the order of writing. A segment ends
@@ -44,7 +44,8 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
     return selectFrames(
         0,
         Arrays.stream(selected)
-            .flatMap(partition -> IntStream.range(findFirstFrame(partition), findFirstFrame(partition + 1)))
+            .flatMap(partition ->
+                IntStream.range(findFirstFrame(partition), findFirstFrame(partition + 1)))
             .toArray());
   }
 

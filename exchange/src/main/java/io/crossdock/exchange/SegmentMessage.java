@@ -29,14 +29,35 @@ sealed interface SegmentMessage {
       implements SegmentMessage {
     /** Creates a request for every partition of the range. */
     ReadBlocks(
-        List<SegmentId> segments, int[] skipCounts, int firstPartition, int endPartition, int @Nullable [] blockNumbers, int maxBytes, IoClass ioClass) {
-      this(segments, skipCounts, firstPartition, endPartition, blockNumbers, maxBytes, ioClass, null);
+        List<SegmentId> segments,
+        int[] skipCounts,
+        int firstPartition,
+        int endPartition,
+        int @Nullable [] blockNumbers,
+        int maxBytes,
+        IoClass ioClass) {
+      this(
+          segments,
+          skipCounts,
+          firstPartition,
+          endPartition,
+          blockNumbers,
+          maxBytes,
+          ioClass,
+          null);
     }
 
     /** {@code ids} replace the first segments, and the others are left out. */
     ReadBlocks withSegments(List<SegmentId> ids) {
       return new ReadBlocks(
-          ids, skipCounts, firstPartition, endPartition, blockNumbers, maxBytes, ioClass, partitions);
+          ids,
+          skipCounts,
+          firstPartition,
+          endPartition,
+          blockNumbers,
+          maxBytes,
+          ioClass,
+          partitions);
     }
   }
 

@@ -13,8 +13,6 @@ import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.rpc.Lane;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.worker.context.TaskContext;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +69,8 @@ final class ShuffleInputs implements AutoCloseable {
           prefetchBytes == MAX_PREFETCH_BYTES
               && !read.isReplicated()
               && morselIndex >= 0
-              && morsels.getPartitions().size() > (assignment.firstGrant() == null ? morsels.getDriverCount() : 1);
+              && morsels.getPartitions().size()
+                  > (assignment.firstGrant() == null ? morsels.getDriverCount() : 1);
       return readsAhead ? openMorsel(read, morselIndex) : openAlone(read, partitions);
     }
     synchronized (this) {
@@ -121,21 +120,28 @@ final class ShuffleInputs implements AutoCloseable {
         morsels.getDriverCount(),
         assignment.inputBytes() == 0
             ? groupBytes
-            : assignment.inputBytes() / (assignment.firstGrant() == null ? ranges.size() : assignment.endPartition()),
+            : assignment.inputBytes()
+                / (assignment.firstGrant() == null ? ranges.size() : assignment.endPartition()),
         groupBytes,
-        group -> client.openGroup(
+        group ->
+            client.openGroup(
                 commits.openFeed(assignment.attempt(), read.stageId(), ProducerRange.ALL),
                 createGroupOptions(read, group, 2 * groupBytes)),
         context.createReservation());
   }
 
   /** Claimed partitions need not be adjacent. */
-  private ReadOptions createGroupOptions(ExchangeRead read, List<PartitionRange> group, int maxBytes) {
+  private ReadOptions createGroupOptions(
+      ExchangeRead read, List<PartitionRange> group, int maxBytes) {
     if (assignment.firstGrant() == null) {
-      return createOptions(read, new PartitionRange(group.getFirst().first(), group.getLast().end()), maxBytes);
+      return createOptions(
+          read, new PartitionRange(group.getFirst().first(), group.getLast().end()), maxBytes);
     }
     int[] partitions = group.stream().mapToInt(PartitionRange::first).sorted().toArray();
-    return createOptions(read, new PartitionRange(partitions[0], partitions[partitions.length - 1] + 1), maxBytes)
+    return createOptions(
+            read,
+            new PartitionRange(partitions[0], partitions[partitions.length - 1] + 1),
+            maxBytes)
         .withPartitions(partitions);
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import java.util.stream.IntStream;
 import io.crossdock.exchange.PartitionGroup;
 import io.crossdock.exchange.SegmentReader;
 import io.crossdock.vector.DataType;
@@ -10,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,8 @@ final class ShuffleReadAhead implements AutoCloseable {
       int driverCount,
       long morselBytes,
       long targetGroupBytes,
-      Function<List<PartitionRange>, PartitionGroup> groupOpener, MemoryReservation reservation) {
+      Function<List<PartitionRange>, PartitionGroup> groupOpener,
+      MemoryReservation reservation) {
     this.morsels = morsels;
     this.maxGroupCount = MAX_GROUPS_PER_DRIVER * driverCount;
     this.morselBytes = morselBytes;
@@ -117,7 +118,8 @@ final class ShuffleReadAhead implements AutoCloseable {
     if (fetches.size() == maxGroupCount) {
       removeFetch(fetches.getFirst());
     }
-    List<PartitionRange> ranges = IntStream.range(firstMorsel, endMorsel).mapToObj(morsels::get).toList();
+    List<PartitionRange> ranges =
+        IntStream.range(firstMorsel, endMorsel).mapToObj(morsels::get).toList();
     fetches.add(new Fetch(firstMorsel, endMorsel, groupOpener.apply(ranges)));
     return fetches.getLast();
   }

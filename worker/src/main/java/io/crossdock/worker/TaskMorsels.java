@@ -1,7 +1,5 @@
 package io.crossdock.worker;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.RelayRoute;
@@ -29,6 +27,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +111,9 @@ final class TaskMorsels {
     holderCount = countHolders(message, assignment);
     // A morsel must fit one core's memory, also if fewer drivers run than were assigned.
     if (claimedPartitions == null) {
-      addPartitions(dividePartitions(message, assignment, Math.max(maxDriverCount, assignment.driverCount())));
+      addPartitions(
+          dividePartitions(
+              message, assignment, Math.max(maxDriverCount, assignment.driverCount())));
     }
     int morselCount =
         Math.max(partitions.size(), morselsByScanId.values().stream().mapToInt(List::size).sum());

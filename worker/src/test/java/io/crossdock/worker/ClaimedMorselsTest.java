@@ -1,23 +1,30 @@
 package io.crossdock.worker;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.crossdock.execution.operator.SequentialSource;
-import io.crossdock.protocol.ShardGrant;
-import io.crossdock.execution.operator.SourceOperator;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import io.crossdock.execution.operator.SequentialSource;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.protocol.ShardGrant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 final class ClaimedMorselsTest {
   private final List<Integer> scannedShards = new ArrayList<>();
   private int claimCount;
   private final ClaimedMorsels<Integer> morsels =
-      new ClaimedMorsels<>(createGrant(0, 8, false), grant -> Ints.asList(grant.shards()), _ -> 1, 2, () -> claimCount++);
+      new ClaimedMorsels<>(
+          createGrant(0, 8, false),
+          grant -> Ints.asList(grant.shards()),
+          _ -> 1,
+          2,
+          () -> claimCount++);
 
   private static ShardGrant createGrant(int firstShard, int endShard, boolean isLast) {
     return new ShardGrant(64, IntStream.range(firstShard, endShard).toArray(), List.of(), isLast);
@@ -64,13 +71,15 @@ final class ClaimedMorselsTest {
     morsels.addGrant(createGrant(8, 12, true));
     drivers.reversed().forEach(ClaimedMorselsTest::runUntilBlocked);
     assertThat(drivers).allMatch(SourceOperator::isFinished);
-    assertThat(scannedShards).containsExactlyInAnyOrderElementsOf(IntStream.range(0, 12).boxed().toList());
+    assertThat(scannedShards)
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 12).boxed().toList());
     assertThat(claimCount).isEqualTo(2);
   }
 
   @ParameterizedTest
   @CsvSource({"5, 0", "6, 1"})
-  void scanThatEndsEarlyIsNotRepeatedAndClaimsOnlyInTheLastQuarter(int morselCount, int expectedClaimCount) {
+  void scanThatEndsEarlyIsNotRepeatedAndClaimsOnlyInTheLastQuarter(
+      int morselCount, int expectedClaimCount) {
     SourceOperator driver = createDriver(0, morselCount);
     runUntilBlocked(driver);
 

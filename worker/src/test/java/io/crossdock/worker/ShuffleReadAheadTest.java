@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.PartitionGroup;
@@ -27,6 +26,7 @@ import io.crossdock.vector.memory.MemoryPool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -84,7 +84,8 @@ class ShuffleReadAheadTest {
             32_000,
             32_000,
             group -> {
-              PartitionRange range = new PartitionRange(group.getFirst().first(), group.getLast().end());
+              PartitionRange range =
+                  new PartitionRange(group.getFirst().first(), group.getLast().end());
               fetchedRanges.add(range);
               return store
                   .getClient()
@@ -145,7 +146,8 @@ class ShuffleReadAheadTest {
   @Test
   void groupOfClaimedPartitionsFetchesOnlyThoseInSeveralPages() {
     int[] claimed = {1, 2, 9, 17, 25};
-    ReadOptions options = new ReadOptions(1, 26, IoClass.QUERY, false, 64_000).withPartitions(claimed);
+    ReadOptions options =
+        new ReadOptions(1, 26, IoClass.QUERY, false, 64_000).withPartitions(claimed);
     try (PartitionGroup group = store.getClient().openGroup(SegmentFeed.of(segments), options)) {
       while (group.updateState() == PartitionGroup.State.FETCHING) {
         Optional.ofNullable(group.getBlockingFuture()).ifPresent(CompletableFuture::join);
@@ -153,7 +155,8 @@ class ShuffleReadAheadTest {
       for (int partition = 0; partition < PARTITION_COUNT; partition++) {
         try (SegmentReader reader = group.takePartitions(partition, partition + 1, TYPES)) {
           if (Arrays.binarySearch(claimed, partition) >= 0) {
-            assertThat(reader.pollBatch().getColumn(0).getLong(0)).isEqualTo(new Random(partition).nextLong());
+            assertThat(reader.pollBatch().getColumn(0).getLong(0))
+                .isEqualTo(new Random(partition).nextLong());
           }
           assertThat(reader.isFinished()).isTrue();
         }

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.derived;
 
-import java.util.Objects;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
@@ -20,6 +19,7 @@ import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -48,7 +48,8 @@ public final class DerivedCatalog implements AutoCloseable {
   private final Cache<ScanSource, SnapshotFiles> snapshots = createSnapshotCache();
 
   /** By table name, the index that was built last, while {@link #snapshots} has it. */
-  private final Cache<String, FileIndex> lastIndexes = Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+  private final Cache<String, FileIndex> lastIndexes =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   /** {@code peers} supplies the connections to the other masters. */
   public DerivedCatalog(

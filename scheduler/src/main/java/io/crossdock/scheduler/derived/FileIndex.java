@@ -1,19 +1,20 @@
 package io.crossdock.scheduler.derived;
 
-import java.util.Comparator;
+import com.google.common.collect.Maps;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.scan.SplitSelection;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.scheduler.stage.FileIds;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.crossdock.plan.scan.ScanInput;
 import java.util.Set;
-import io.crossdock.plan.scan.SplitSelection;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The data files of one table version, by path and by id. A later version shares the maps of an
  * earlier one, so it costs only the blocks that have changed. Immutable.
@@ -23,7 +24,13 @@ final class FileIndex {
   private static final int FILES_PER_CHANGED_FILE = 8;
 
   /** {@code blockId} names the block that lists the file. */
-  record IndexedFile(FileId id, String path, long contentVersion, long rowCount, long sequenceNumber, long blockId) {}
+  record IndexedFile(
+      FileId id,
+      String path,
+      long contentVersion,
+      long rowCount,
+      long sequenceNumber,
+      long blockId) {}
 
   private record FileMaps(Map<String, IndexedFile> byPath, Map<FileId, IndexedFile> byId) {
     static FileMaps indexFiles(Stream<IndexedFile> files) {
@@ -38,7 +45,8 @@ final class FileIndex {
 
   private record Block(List<IndexedFile> files, long rowCount) {}
 
-  static final FileIndex EMPTY = new FileIndex(Map.of(), FileMaps.indexFiles(Stream.empty()), Set.of());
+  static final FileIndex EMPTY =
+      new FileIndex(Map.of(), FileMaps.indexFiles(Stream.empty()), Set.of());
 
   /** In the order of the table's manifests. */
   private final Map<Long, Block> blocksById;
@@ -53,10 +61,15 @@ final class FileIndex {
     this.blocksById = blocksById;
     this.base = base;
     this.baseBlockIds = baseBlockIds;
-    added = FileMaps.indexFiles(streamFiles(Maps.filterKeys(blocksById, id -> !baseBlockIds.contains(id))));
+    added =
+        FileMaps.indexFiles(
+            streamFiles(Maps.filterKeys(blocksById, id -> !baseBlockIds.contains(id))));
   }
 
-  /** Returns the index of {@code input}, a scan of a whole table. It is empty if that lists a file twice. */
+  /**
+   * Returns the index of {@code input}, a scan of a whole table. It is empty if that lists a file
+   * twice.
+   */
   FileIndex createSuccessor(ScanInput input) {
     Map<Long, Block> blocks = new LinkedHashMap<>();
     long changedCount = base.byPath().size();
@@ -99,8 +112,10 @@ final class FileIndex {
   private boolean hasDuplicates() {
     long addedCount = countFiles(Maps.filterKeys(blocksById, id -> !baseBlockIds.contains(id)));
     return added.byPath().size() != addedCount
-        || (baseBlockIds.equals(blocksById.keySet()) && base.byPath().size() != countFiles(blocksById))
-        || added.byPath().keySet().stream().anyMatch(path -> retainLive(base.byPath().get(path)) != null);
+        || (baseBlockIds.equals(blocksById.keySet())
+            && base.byPath().size() != countFiles(blocksById))
+        || added.byPath().keySet().stream()
+            .anyMatch(path -> retainLive(base.byPath().get(path)) != null);
   }
 
   private @Nullable IndexedFile retainLive(@Nullable IndexedFile file) {
@@ -131,6 +146,9 @@ final class FileIndex {
 
   /** Returns the files in the order in which they were added. It visits all of them. */
   List<FileId> listIds() {
-    return streamFiles(blocksById).sorted(Comparator.comparingLong(IndexedFile::sequenceNumber)).map(IndexedFile::id).toList();
+    return streamFiles(blocksById)
+        .sorted(Comparator.comparingLong(IndexedFile::sequenceNumber))
+        .map(IndexedFile::id)
+        .toList();
   }
 }

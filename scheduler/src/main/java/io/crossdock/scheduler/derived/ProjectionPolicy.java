@@ -81,9 +81,7 @@ final class ProjectionPolicy {
         List<TableColumn> runColumns,
         SnapshotFiles snapshot) {
       Set<FileId> requested =
-          2 * snapshot.countRows(files) >= snapshot.rowCount
-              ? snapshot.listAllFiles()
-              : files;
+          2 * snapshot.countRows(files) >= snapshot.rowCount ? snapshot.listAllFiles() : files;
       long[] pathHashes = requested.stream().mapToLong(FileId::pathHash).sorted().toArray();
       return new Scan(statementId, columns, pathHashes, runColumns, System.currentTimeMillis());
     }

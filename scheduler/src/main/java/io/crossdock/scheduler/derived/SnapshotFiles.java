@@ -1,27 +1,23 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.plan.scan.ScanInput;
-import java.util.function.Supplier;
-import java.util.LinkedHashSet;
 import com.google.common.base.Suppliers;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
-import io.crossdock.scheduler.stage.FileIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +44,8 @@ final class SnapshotFiles {
 
   /**
    * Returns whether {@code split} has another content version than its file had in this listing.
-   * That is the only part of an id that can change within a snapshot, if an adopted file is overwritten.
+   * That is the only part of an id that can change within a snapshot, if an adopted file is
+   * overwritten.
    */
   boolean isOutdatedBy(Split split) {
     FileSplit file = ((Split.File) split).file();
@@ -68,7 +65,11 @@ final class SnapshotFiles {
   }
 
   long countRows(Collection<FileId> files) {
-    return files.stream().map(index::findFile).filter(Objects::nonNull).mapToLong(FileIndex.IndexedFile::rowCount).sum();
+    return files.stream()
+        .map(index::findFile)
+        .filter(Objects::nonNull)
+        .mapToLong(FileIndex.IndexedFile::rowCount)
+        .sum();
   }
 
   boolean hasFilesOf(CopyPart part) {

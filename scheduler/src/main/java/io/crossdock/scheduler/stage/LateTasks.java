@@ -65,7 +65,9 @@ final class LateTasks {
   /** Returns whether pieces have become pending. */
   boolean repeatLateTasks(long elapsedNanos, RetryBudgets budgets, int workerCount) {
     if (quorumNanos < 0
-        || (double) elapsedNanos < (run.claims == null ? FIXED_LATE_FACTOR : CLAIMED_LATE_FACTOR) * (double) quorumNanos + MIN_DELAY_NANOS
+        || (double) elapsedNanos
+            < (run.claims == null ? FIXED_LATE_FACTOR : CLAIMED_LATE_FACTOR) * (double) quorumNanos
+                + MIN_DELAY_NANOS
         || job.workloadClass() != WorkloadClass.INTERACTIVE
         || budgets.getStarvationFactor() > 1
         || !TaskDivider.allowsNewTasks(job, run)) {

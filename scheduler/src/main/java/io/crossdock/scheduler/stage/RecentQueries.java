@@ -66,7 +66,9 @@ public final class RecentQueries {
   /** A selection would keep its whole block, also after a commit has replaced that. */
   private static JobPlan copySplits(JobPlan plan) {
     return plan.mapInputs((_, input) ->
-        input instanceof ScanInput.SharedSplits ? ScanInput.ofSplits(input.streamSplits().toList()) : input);
+        input instanceof ScanInput.SharedSplits
+            ? ScanInput.ofSplits(input.streamSplits().toList())
+            : input);
   }
 
   private synchronized void addQuery(Query query) {

@@ -47,7 +47,8 @@ final class RelayPlan {
    */
   static int countSources(JobSpec job, int workerCount, int holderCount) {
     return isEnabled(job, workerCount) && holderCount >= 2 * getRowSize(workerCount)
-        ? 2 * getRowSize(workerCount) : holderCount;
+        ? 2 * getRowSize(workerCount)
+        : holderCount;
   }
 
   private static boolean isEnabled(JobSpec job, int workerCount) {

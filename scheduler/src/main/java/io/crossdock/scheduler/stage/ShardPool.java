@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +110,12 @@ final class ShardPool {
    * @param minWeightPerCore the work that is worth a round trip
    * @param minGrantWeight the work that is worth a grant's shuffle requests
    */
-  ShardPool(PlacementMap map, long[] weights, long minWeightPerCore, long minGrantWeight, long maxGrantWeight) {
+  ShardPool(
+      PlacementMap map,
+      long[] weights,
+      long minWeightPerCore,
+      long minGrantWeight,
+      long maxGrantWeight) {
     this.minGrantWeight = minGrantWeight;
     this.map = map;
     this.weights = weights;
@@ -356,9 +360,15 @@ final class ShardPool {
     minBacklogNanos = Double.POSITIVE_INFINITY;
     maxBacklogNanos = 0;
     for (Claimant replica : replicas) {
-      double nanos = replica.worker == null ? Double.POSITIVE_INFINITY : ratedCoreCount == 0 ? 0 : estimateNanos(replica, 0);
+      double nanos =
+          replica.worker == null
+              ? Double.POSITIVE_INFINITY
+              : ratedCoreCount == 0 ? 0 : estimateNanos(replica, 0);
       minBacklogNanos = Math.min(minBacklogNanos, nanos);
-      maxBacklogNanos = replica.worker != null && replica.backlog == 0 ? maxBacklogNanos : Math.max(maxBacklogNanos, nanos);
+      maxBacklogNanos =
+          replica.worker != null && replica.backlog == 0
+              ? maxBacklogNanos
+              : Math.max(maxBacklogNanos, nanos);
     }
     claimsUntilRangeUpdate = replicas.length / WORKERS_PER_RANGE_UPDATE;
   }
@@ -419,14 +429,17 @@ final class ShardPool {
     /** Adds the shards that no other worker will take in time. */
     void addUrgentShards() {
       double toleratedNanos = MAX_BACKLOG_RATIO * (double) (claimant.backlog + targetWeight) / rate;
-      for (int index = 0; maxBacklogNanos > toleratedNanos && index < claimant.secondShards.length; index++) {
+      for (int index = 0;
+          maxBacklogNanos > toleratedNanos && index < claimant.secondShards.length;
+          index++) {
         int shard = claimant.secondShards[index];
         if (unclaimed.get(shard)) {
           Claimant owner = requireNonNull(findOwner(shard));
           if (isFull(shard)) {
             return;
           } else if (owner == claimant
-              || (ratedCoreCount > 0 && estimateNanos(owner, 0) > toleratedNanos + (double) weights[shard] / rate)) {
+              || (ratedCoreCount > 0
+                  && estimateNanos(owner, 0) > toleratedNanos + (double) weights[shard] / rate)) {
             addShard(shard, owner);
           }
         }
@@ -466,7 +479,8 @@ final class ShardPool {
         return true;
       }
       Claimant second = findAvailable(map.secondReplicas()[shard]);
-      return second == null || nanos <= MAX_BACKLOG_RATIO * estimateNanos(second, weight + 2 * weights[shard]);
+      return second == null
+          || nanos <= MAX_BACKLOG_RATIO * estimateNanos(second, weight + 2 * weights[shard]);
     }
 
     /** Takes from the owners that would finish last, once the claimant has no backlog. */

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.IntMath;
@@ -12,7 +11,6 @@ import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.protocol.ShardGrant;
 import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +47,6 @@ final class StageClaims {
 
   /** A fixed layout has an object per split. */
   private static final int MAX_FIXED_SPLIT_COUNT = 512;
-
-  
 
   private static final int SHARDS_PER_CORE_WITHOUT_MAP = 16;
 
@@ -150,20 +147,33 @@ final class StageClaims {
           scan == null
               ? Long.MAX_VALUE
               : scan.chooseMaxGrantWeight(Arrays.stream(shardWeights).sum());
-      pool = new ShardPool(map, shardWeights, getMinGrantWeight(job), countRequestsPerGrant() * MIN_GRANT_ROWS_PER_REQUEST, maxGrantWeight);
+      pool =
+          new ShardPool(
+              map,
+              shardWeights,
+              getMinGrantWeight(job),
+              countRequestsPerGrant() * MIN_GRANT_ROWS_PER_REQUEST,
+              maxGrantWeight);
       updateWorkers();
     }
     return pool;
   }
 
   private Stream<StageRun> listShuffledInputs() {
-    return run.reads.stream().filter(read -> !read.isReplicated()).map(read -> run.getInput(read.stageId()));
+    return run.reads.stream()
+        .filter(read -> !read.isReplicated())
+        .map(read -> run.getInput(read.stageId()));
   }
 
   /** Each grant of partitions asks every worker that has shuffled rows. */
   private long countRequestsPerGrant() {
     return listShuffledInputs()
-        .mapToLong(input -> input.tasks.stream().filter(Task::hasStoredOutput).map(task -> task.producer).distinct().count())
+        .mapToLong(input ->
+            input.tasks.stream()
+                .filter(Task::hasStoredOutput)
+                .map(task -> task.producer)
+                .distinct()
+                .count())
         .sum();
   }
 
@@ -248,7 +258,19 @@ final class StageClaims {
             1,
             worker == null ? Integer.MAX_VALUE : worker.getWorker().coreCount());
     int endPartition = scan != null ? 0 : run.getDividedPartitionCount();
-    task.input = new StageLayout.TaskInput(List.of(), 0, endPartition, null, null, driverCount, scan != null ? 0 : listShuffledInputs().mapToLong(input -> input.getOutputSizes().getTotalBytes()).sum());
+    task.input =
+        new StageLayout.TaskInput(
+            List.of(),
+            0,
+            endPartition,
+            null,
+            null,
+            driverCount,
+            scan != null
+                ? 0
+                : listShuffledInputs()
+                    .mapToLong(input -> input.getOutputSizes().getTotalBytes())
+                    .sum());
   }
 
   /** Returns the input with which an attempt of {@code task} starts on {@code worker}. */
@@ -273,7 +295,10 @@ final class StageClaims {
 
   private ShardGrant createGrant(Task task, int[] shards, WorkerSlots worker) {
     boolean isOpen = openTasks.get(worker) == task;
-    boolean isLast = !isOpen || !getPool().hasShardsFor(worker) || getPool().getAttemptWeight(worker) >= getMaxTaskWeight(worker);
+    boolean isLast =
+        !isOpen
+            || !getPool().hasShardsFor(worker)
+            || getPool().getAttemptWeight(worker) >= getMaxTaskWeight(worker);
     if (isLast) {
       closeTask(task, worker);
     }

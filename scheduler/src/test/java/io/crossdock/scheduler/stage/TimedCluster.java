@@ -142,7 +142,10 @@ final class TimedCluster {
   }
 
   boolean isFirstReplica(Split split, TimedWorker worker) {
-    return worker.identity.name().equals(scheduler.getPlacementMap().findReplica(split.getPlacementHash(), _ -> true));
+    return worker
+        .identity
+        .name()
+        .equals(scheduler.getPlacementMap().findReplica(split.getPlacementHash(), _ -> true));
   }
 
   boolean isStoredOn(Split split, TimedWorker worker) {

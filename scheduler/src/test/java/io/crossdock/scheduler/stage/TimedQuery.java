@@ -21,6 +21,7 @@ final class TimedQuery {
 
   /** The rows that another worker than their first replica has scanned. */
   long movedRowCount;
+
   double latency = Double.POSITIVE_INFINITY;
   @Nullable JobCounters counters;
 

@@ -47,7 +47,11 @@ final class TimedSimulationReport {
       TimedQuery query = cluster.runQuery(new QueryModel("scan", 1, 10, 0));
       System.out.printf(
           "scan %d: %.1f ms of master CPU, %.1f MB sent, %.2f s, %.0f%% of the rows moved%n",
-          run, cluster.masterCpuNanos / 1e6, cluster.masterMessageBytes / 1e6, query.latency, 100.0 * query.movedRowCount / query.expectedRowCount);
+          run,
+          cluster.masterCpuNanos / 1e6,
+          cluster.masterMessageBytes / 1e6,
+          query.latency,
+          100.0 * query.movedRowCount / query.expectedRowCount);
     }
   }
 
@@ -75,7 +79,9 @@ final class TimedSimulationReport {
         TimedCluster.findLatency(queries, 0.99),
         100 * busyFraction,
         queries.stream().mapToLong(query -> query.requestCount).average().orElseThrow(),
-        100.0 * queries.stream().mapToLong(query -> query.movedRowCount).sum() / queries.stream().mapToLong(query -> query.expectedRowCount).sum());
+        100.0
+            * queries.stream().mapToLong(query -> query.movedRowCount).sum()
+            / queries.stream().mapToLong(query -> query.expectedRowCount).sum());
     queries.stream()
         .collect(
             Collectors.groupingBy(query -> query.model.name(), TreeMap::new, Collectors.toList()))
