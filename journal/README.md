@@ -28,6 +28,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [What the fixes after `5caccb41` cost](cost-of-fixes-after-5caccb41.md)
 - [Where the main job's time goes](time-breakdown.md)
 - [The trial on 8 separate workers](trial-runs.md)
+- [Measuring from inside the cluster](measuring-from-inside.md)
 
 ## Masters and transactions
 
@@ -63,6 +64,9 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Memory limits of a statement](memory-limits.md)
 - [Stalled tasks](stalled-tasks.md)
 - [Workers that lack CPU](slow-workers.md)
+- [Splits that queries and workers share](shared-split-blocks.md)
+- [A timed simulation of the scheduler](timed-simulation.md)
+- [Replicas claim work](claims.md)
 - [Skewed joins](skewed-joins.md)
 
 ## Network, disks and caches
@@ -70,6 +74,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The exchange store](exchange-store.md)
 - [Shuffle encoding and partitioning](shuffle-encoding.md)
 - [Pushed against pulled shuffle](pushed-shuffle.md)
+- [Copying a shuffle by range](range-copies.md)
 - [Relays for small shuffles](shuffle-relays.md)
 - [Priorities on the network between workers](network-priorities.md)
 - [Sharing the blob store](store-congestion.md)
@@ -121,18 +126,22 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Fewer bytes in large writes](table-write-bytes.md)
 - [UPDATE, DELETE and MERGE](row-changes.md)
 - [Row changes with deletion vectors](merge-on-read.md)
+- [Wrong estimates, and values known only at run time](wrong-estimates.md)
 - [Retained snapshots, column changes and conflicts of rewrites](table-history.md)
 - [Metadata of tables with 250,000 files](large-tables.md)
 - [Readers outside the cluster](external-readers.md)
 - [Writers outside the cluster](external-writers.md)
 - [Files and tables of other systems](foreign-files.md)
 - [COPY and CSV files](text-files.md)
+- [One rule for CSV headers](csv-headers.md)
 - [Reading and writing one text file in parallel](parallel-text-files.md)
 
 ## Streams
 
 - [Reading JSON from Kafka](json-and-kafka.md)
 - [Stream checkpoints](stream-checkpoints.md)
+- [Outputs that start, fail and lag alone](independent-outputs.md)
+- [Checkpoints that commit without the blob store](staged-checkpoints.md)
 - [Any query as a view](incremental-views.md)
 - [Upsert sources, Debezium and schema registries](change-sources.md)
 - [An independent test of change sources, table views and packs](change-source-test.md)

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     all
  * @param lane the network priority of remote reads
  * @param route the relays to try before the holders, or null
+ * @param rangeHolders those that the segments' writers were given, or null
+ * @param partitions if not null, the only partitions of the range to read, in ascending order
  */
 public record ReadOptions(
     int firstPartition,
@@ -24,7 +26,9 @@ public record ReadOptions(
     int prefetchBytes,
     int @Nullable [] blockNumbers,
     Lane lane,
-    @Nullable RelayRoute route) {
+    @Nullable RelayRoute route,
+    @Nullable RangeHolders rangeHolders,
+    int @Nullable [] partitions) {
   public ReadOptions(
       int firstPartition,
       int endPartition,
@@ -40,6 +44,8 @@ public record ReadOptions(
         prefetchBytes,
         blockNumbers,
         Lanes.getLane(ioClass),
+        null,
+        null,
         null);
   }
 
@@ -57,7 +63,38 @@ public record ReadOptions(
         prefetchBytes,
         blockNumbers,
         newLane,
-        route);
+        route,
+        rangeHolders,
+        partitions);
+  }
+
+  /** Relays and range copies serve only whole ranges, so the result uses neither. */
+  public ReadOptions withPartitions(int[] selected) {
+    return new ReadOptions(
+        firstPartition,
+        endPartition,
+        ioClass,
+        isOrdered,
+        prefetchBytes,
+        null,
+        lane,
+        null,
+        null,
+        selected);
+  }
+
+  public ReadOptions withRangeHolders(@Nullable RangeHolders holders) {
+    return new ReadOptions(
+        firstPartition,
+        endPartition,
+        ioClass,
+        isOrdered,
+        prefetchBytes,
+        blockNumbers,
+        lane,
+        route,
+        holders,
+        partitions);
   }
 
   /** Ignores a route that lacks some of the partitions. */
@@ -74,7 +111,9 @@ public record ReadOptions(
             prefetchBytes,
             blockNumbers,
             lane,
-            newRoute);
+            newRoute,
+            rangeHolders,
+            partitions);
   }
 
   /** Reads all partitions of all segments in order. */

@@ -15,6 +15,7 @@ sealed interface SegmentMessage {
    * @param skipCounts per segment, the frames of the range that the reader already has
    * @param blockNumbers see {@link ReadOptions}
    * @param maxBytes the size of the reply, which only a single frame may exceed
+   * @param partitions see {@link ReadOptions}
    */
   record ReadBlocks(
       List<SegmentId> segments,
@@ -23,8 +24,42 @@ sealed interface SegmentMessage {
       int endPartition,
       int @Nullable [] blockNumbers,
       int maxBytes,
-      IoClass ioClass)
-      implements SegmentMessage {}
+      IoClass ioClass,
+      int @Nullable [] partitions)
+      implements SegmentMessage {
+    /** Creates a request for every partition of the range. */
+    ReadBlocks(
+        List<SegmentId> segments,
+        int[] skipCounts,
+        int firstPartition,
+        int endPartition,
+        int @Nullable [] blockNumbers,
+        int maxBytes,
+        IoClass ioClass) {
+      this(
+          segments,
+          skipCounts,
+          firstPartition,
+          endPartition,
+          blockNumbers,
+          maxBytes,
+          ioClass,
+          null);
+    }
+
+    /** {@code ids} replace the first segments, and the others are left out. */
+    ReadBlocks withSegments(List<SegmentId> ids) {
+      return new ReadBlocks(
+          ids,
+          skipCounts,
+          firstPartition,
+          endPartition,
+          blockNumbers,
+          maxBytes,
+          ioClass,
+          partitions);
+    }
+  }
 
   /**
    * Like {@code read}, for segments that other workers hold.
@@ -51,6 +86,13 @@ sealed interface SegmentMessage {
    */
   record AppendReplica(
       SegmentId id, NodeAddress sender, long position, boolean isLast, IoClass ioClass)
+      implements SegmentMessage {}
+
+  /**
+   * Asks a holder of {@code range} to copy it from {@code writer}. Answered by {@link
+   * Acknowledgement} once the copy is on disk.
+   */
+  record CopyRange(SegmentId id, NodeAddress writer, RangeHolders.Range range, IoClass ioClass)
       implements SegmentMessage {}
 
   /** A piece is on the peer's disk, which took {@code writeNanos} for it. */

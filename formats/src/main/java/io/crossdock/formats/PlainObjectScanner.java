@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts a line of UTF-8 bytes if it is one JSON object that {@link JsonRecords} would accept,
@@ -37,6 +38,7 @@ final class PlainObjectScanner {
   private final Key[] keys = new Key[PREDICTED_KEY_COUNT];
 
   private final BitSet presentColumns = new BitSet();
+  private @Nullable String firstUnknownKey;
 
   PlainObjectScanner(
       List<TableColumn> columns, boolean hasInferredColumns, List<String> emptyColumnNames) {
@@ -75,6 +77,16 @@ final class PlainObjectScanner {
     return presentColumns.isEmpty() ? NO_MATCH : next + 1;
   }
 
+  /** Returns the indexes of the columns that the last accepted object has. */
+  BitSet getPresentColumns() {
+    return presentColumns;
+  }
+
+  /** Returns the first scanned key that names no column. */
+  @Nullable String findUnknownKey() {
+    return firstUnknownKey;
+  }
+
   /** Returns the first control character or escaped NUL. */
   private static int findLineEnd(byte[] data, int start) {
     int position = start;
@@ -108,6 +120,7 @@ final class PlainObjectScanner {
     scanner.skipValue();
     int end = scanner.getPosition();
     if (key.columnIndex() < 0) {
+      firstUnknownKey = firstUnknownKey == null ? text.toString() : firstUnknownKey;
       return !hasInferredColumns;
     } else if (presentColumns.get(key.columnIndex())) {
       return false;
@@ -140,7 +153,7 @@ final class PlainObjectScanner {
     byte first = data[start];
     return switch (type.kind()) {
       case BOOLEAN -> first == 't' || first == 'f';
-      case BIGINT, DOUBLE ->
+      case BIGINT, DOUBLE, NUMERIC ->
           (first == '-' || (first >= '0' && first <= '9'))
               && (end - start <= MAX_PLAIN_NUMBER_LENGTH
                   || ColumnInference.isNumberOfType(

@@ -2,6 +2,7 @@ package io.crossdock.master;
 
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.session.Session;
 import io.crossdock.metadata.ClusterVersion;
@@ -44,14 +45,23 @@ class InvalidStoredQueryTest {
                 new Keyspace<>("cluster_version", ClusterVersion.class),
                 "version",
                 new ClusterVersion(4));
-            transaction.remove(new Keyspace<>("stream_plan_checks", Record.class), "latest");
+            transaction.remove(new Keyspace<>("stream_plan_checks", Record.class), "complete");
           });
 
       cluster.restartNodes();
       assertThat(runScript(cluster, FAILED_VIEWS))
           .containsExactlyInAnyOrder("ambiguous", "doubled");
 
-      runScript(cluster, "RESUME JOB doubled");
+      for (String sql :
+          List.of(
+              "RESUME JOB doubled",
+              "RESUME JOB doubled SKIP MISSING OFFSETS",
+              "PAUSE JOB doubled; COMMIT; RESUME JOB doubled")) {
+        assertThatThrownBy(() -> runScript(cluster, sql))
+            .hasMessageContainingAll(
+                "the plan of an earlier release", "RESUME JOB public.doubled FORCE");
+      }
+      runScript(cluster, "RESUME JOB doubled FORCE; PAUSE JOB doubled; RESUME JOB doubled");
       cluster.restartNodes();
       assertThat(runScript(cluster, FAILED_VIEWS)).containsExactly("ambiguous");
 

@@ -9,6 +9,8 @@ import io.crossdock.metastore.history.StoredErrors;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.JobOwnership;
+import io.crossdock.metastore.staging.BatchLedger;
+import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
@@ -16,9 +18,11 @@ import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StageFiles;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -32,6 +36,7 @@ import io.crossdock.streaming.checkpoint.IcebergStreamTables;
 import io.crossdock.streaming.checkpoint.StreamTables;
 import io.crossdock.streaming.offset.AdminClients;
 import io.crossdock.streaming.offset.GroupOffsetPublisher;
+import io.crossdock.streaming.offset.SchemaRecorder;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicIdRecorder;
 import io.crossdock.streaming.offset.TopicInspector;
@@ -71,12 +76,15 @@ public final class StreamManager implements StreamService {
   private static final Duration CLIENT_EVICTION_INTERVAL = Duration.ofSeconds(2);
 
   private final MasterContext context;
+  private final StagingService staging;
+  private final Map<JobEpoch, BatchLedger> ledgers = new ConcurrentHashMap<>();
   private final StreamTables tables;
   private final AdminClients adminClients;
   private final TopicInspector topics;
   private final TopicInspector periodicInspector;
   private final StreamSystemTables systemTables;
   private final GroupOffsetPublisher publisher;
+  private final SchemaRecorder schemaRecorder;
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -93,14 +101,17 @@ public final class StreamManager implements StreamService {
   private final AtomicLong outputsVersion = new AtomicLong();
   private volatile boolean closed;
 
-  private StreamManager(MasterContext context) {
+  private StreamManager(MasterContext context, StagingService staging) {
+    this.staging = staging;
     this.context = context;
-    adminClients = new AdminClients(new SecretCipher(context.config().nodeSecret()));
+    SecretCipher cipher = new SecretCipher(context.config().nodeSecret());
+    adminClients = new AdminClients(cipher);
     topics = new TopicInspector(adminClients, KAFKA_ATTEMPT_COUNT);
     periodicInspector = new TopicInspector(adminClients, 1);
     systemTables =
         new StreamSystemTables(
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
+    schemaRecorder = new SchemaRecorder(context.log(), periodicInspector, cipher);
     publisher = new GroupOffsetPublisher(periodicInspector);
 
     tables =
@@ -114,8 +125,9 @@ public final class StreamManager implements StreamService {
                 new StoredErrors(context.blobStore(), context.config())));
   }
 
-  public static StreamService start(MasterContext context) {
-    StreamManager manager = new StreamManager(context);
+  public static StreamService start(MasterContext context, StagingService staging) {
+    StreamManager manager = new StreamManager(context, staging);
+    context.transport().registerHandler(StageFiles.class, manager::stageFiles);
     // The clock must also see the steps that precede the first job.
     manager.clockTask.start(
         "stream-clock", CLOCK_INTERVAL, manager.new ClusterEnvironment()::getConfirmedMillis);
@@ -155,6 +167,11 @@ public final class StreamManager implements StreamService {
   }
 
   @Override
+  public SchemaRecorder getSchemaRecorder() {
+    return schemaRecorder;
+  }
+
+  @Override
   public SourceDefinition getSourceDefinition(MetadataView view, Relation source) {
     return view.get(StreamCatalog.SOURCES, source.id())
         .orElseThrow(() ->
@@ -165,7 +182,13 @@ public final class StreamManager implements StreamService {
   @Override
   public List<Split> planSourceSplits(SourceDefinition source) {
     List<Split> splits = new ArrayList<>();
-    List<Split.Kafka> partitions = StartupOffsets.readQueryRanges(source, topics);
+    List<Split.Kafka> ranges = StartupOffsets.readQueryRanges(source, topics);
+    Map<Integer, Long> fingerprints =
+        ranges.isEmpty()
+            ? Map.of()
+            : schemaRecorder.getFingerprints(source, ranges.getFirst().topicId());
+    List<Split.Kafka> partitions =
+        ranges.stream().map(range -> range.withSchemaFingerprints(fingerprints)).toList();
     if (!source.primaryKey().isEmpty()) {
       // The scan of a compacted range continues to the end of its partition.
       return partitions.stream()
@@ -229,6 +252,24 @@ public final class StreamManager implements StreamService {
     return lease.masterName().equals(context.config().name());
   }
 
+  private void stageFiles(StageFiles request, MessageContext origin) {
+    BatchLedger ledger = ledgers.get(request.job());
+    if (ledger == null) {
+      origin.replyFailure(
+          new IllegalStateException("the epoch %s has ended".formatted(request.job())));
+      return;
+    }
+    ledger
+        .stageBatch(origin.getPayload())
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            origin.reply(new StageFiles.Staged());
+          } else {
+            origin.replyFailure(failure);
+          }
+        });
+  }
+
   private void handleLogChange(MetadataSnapshot snapshot) {
     long version = snapshot.getVersion(StreamCatalog.OUTPUTS.name(), null);
     if (outputsVersion.getAndSet(version) != version) {
@@ -245,8 +286,13 @@ public final class StreamManager implements StreamService {
 
   private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
     ClusterEnvironment environment = new ClusterEnvironment();
+    JobEpoch job = new JobEpoch(lease.jobId(), lease.epoch());
+    BatchLedger ledger =
+        new BatchLedger(lease, context.log().getLocalSnapshot().getIndex(), staging::storeBatch);
+    ledgers.put(job, ledger);
     CheckpointCoordinator coordinator =
-        new CheckpointCoordinator(lease, environment, context.log(), tables, executor, history);
+        new CheckpointCoordinator(
+            lease, environment, context.log(), tables, executor, history, ledger);
 
     try {
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED) {
@@ -258,6 +304,8 @@ public final class StreamManager implements StreamService {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      ledgers.remove(job);
     }
   }
 

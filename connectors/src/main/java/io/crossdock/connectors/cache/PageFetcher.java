@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -31,6 +32,7 @@ final class PageFetcher {
   private static final int SMALL_FILE_BYTES = 512 << 10;
 
   private static final Counter READ_BYTES = Counter.forName("disk_cache_read_bytes");
+  private static final Counter NON_REPLICA_BYTES = Counter.forName("non_replica_read_bytes");
   private static final Counter FETCHED_BYTES = Counter.forName("disk_cache_fetched_bytes");
 
   /** {@code isForPeer} keeps a request from being forwarded twice. */
@@ -64,6 +66,9 @@ final class PageFetcher {
       IoClass ioClass,
       String jobId) {
     Request request = new Request(section, ioClass, jobId, false);
+    if (disk.getMembers().findRole(section) == CacheMembers.Role.NONE) {
+      NON_REPLICA_BYTES.add(neededBytes);
+    }
     return readLocalPages(request, pages, sink)
         .thenCompose(missingPages -> {
           READ_BYTES.add(Math.max(0, neededBytes - Pages.countBytes(missingPages)));
@@ -111,10 +116,17 @@ final class PageFetcher {
   private CompletableFuture<RoaringBitmap> fetchAndStore(
       Request request, RoaringBitmap pages, PageSink sink) {
     PageSink storingSink = sink.andThen(disk.createWriter(request.section(), 1));
+    CacheMembers members = disk.getMembers();
+    List<String> replicas = members.listLiveReplicas(request.section().placementHash());
+    FetchRegistry.Kind localKind =
+        replicas.isEmpty() || replicas.getFirst().equals(members.localName)
+            ? FetchRegistry.Kind.LOCAL
+            : FetchRegistry.Kind.DELEGATED;
     return registry.fetchOnce(
         request.getBlob(),
         pages,
         request.ioClass(),
+        request.isForPeer() ? FetchRegistry.Kind.FOR_PEER : localKind,
         missingPages -> fetchPages(request, missingPages, storingSink, true));
   }
 

@@ -1,10 +1,17 @@
 package io.crossdock.faulttests.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.faulttests.promises.Operation.Kind;
 import io.crossdock.faulttests.promises.Workload.Action;
 import io.crossdock.testing.TestCluster;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -352,6 +359,53 @@ final class FaultInjector {
             cluster.getWorkers().forEach(IsolatedNode::eraseDisk);
             leader.eraseDisk();
           }
+        });
+  }
+
+  /** Makes every source commit its checkpoints on the masters. */
+  void stageCheckpoints() throws Exception {
+    try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl());
+        Statement statement = connection.createStatement()) {
+      List<String> names = new ArrayList<>();
+      try (ResultSet rows =
+          statement.executeQuery("SELECT name FROM system.tables WHERE lower(kind) = 'source'")) {
+        while (rows.next()) {
+          names.add(rows.getString(1));
+        }
+      }
+      assertThat(names).as("the sources of the workload").isNotEmpty();
+      for (String name : names) {
+        statement.execute("ALTER SOURCE %s SET (checkpoint_storage = 'masters')".formatted(name));
+      }
+    }
+    workload.waitForProgress();
+  }
+
+  /** The checkpoints of the outage are on no worker and not in the store. */
+  void destroyWorkersDuringStoreOutage(Duration outage) throws Exception {
+    runFault(
+        "pause the blob store for " + outage + ", and then destroy all workers",
+        Set.of(),
+        true,
+        () -> {
+          cluster.getBlobStores().forEach(node -> node.sendSignal("STOP"));
+          Thread.sleep(outage);
+          cluster.getWorkers().parallelStream().forEach(IsolatedNode::killProcess);
+          cluster.getWorkers().forEach(IsolatedNode::eraseDisk);
+          cluster.getBlobStores().forEach(node -> node.sendSignal("CONT"));
+        });
+  }
+
+  void corruptStagedFiles(IsolatedNode master) throws Exception {
+    runFault(
+        "corrupt the staged files of " + master,
+        Set.of(),
+        false,
+        () -> {
+          AtomicInteger fileCount = new AtomicInteger();
+          TestCluster.waitUntil(
+              master + " has had 100 corrupt batches",
+              () -> fileCount.addAndGet(master.corruptFiles("glob:**/staged/*", random)) >= 100);
         });
   }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -169,7 +170,14 @@ class RandomGraphTest {
 
   private void executeSql(String sql) throws Exception {
     statements.add(sql);
-    fixture.executeSql(sql);
+    try {
+      fixture.executeSql(sql);
+    } catch (SQLException e) {
+      // An erasure commits, and then names the paused outputs.
+      if (!String.valueOf(e.getMessage()).contains("the snapshots have expired")) {
+        throw e;
+      }
+    }
   }
 
   private String pickElement(List<String> values) {

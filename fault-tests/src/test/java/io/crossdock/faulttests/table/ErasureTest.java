@@ -3,7 +3,6 @@ package io.crossdock.faulttests.table;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.ByteArrayInputStream;
@@ -12,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -196,7 +194,9 @@ class ErasureTest {
         "REFRESH MATERIALIZED VIEW late_emails",
         "PAUSE JOB late_customers",
         "DELETE FROM late_orders WHERE id = 42");
-    expireSnapshots("late_orders", "late_customers", "late_emails");
+    for (String name : List.of("late_orders", "late_customers", "late_emails")) {
+      fixture.assertRefused("CALL system.expire_snapshots('%s')".formatted(name), "55006");
+    }
     assertThat(isInWarehouse("Rt6#Nd2!Fs")).isTrue();
 
     fixture.executeSql("RESUME JOB late_customers");
@@ -222,8 +222,7 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedFailure("timeout waiting until the paused view has released the row")
-  void erasesARowThatAnotherRolesPausedViewOfASourceHasRead() throws Exception {
+  void erasureFailsUntilAnotherRolesPausedViewOfASourceIsResumed() throws Exception {
     createOrders("held_orders", "Bn5#Ys3!Dk");
     fixture.createSource("held_visits", 1, "v INTEGER");
     fixture.executeSql(
@@ -236,11 +235,9 @@ class ErasureTest {
     fixture.waitForRows("TABLE held_total", "300");
 
     fixture.executeSql("PAUSE JOB held_total", "DELETE FROM held_orders WHERE id = 42");
-    expireSnapshots("held_orders");
-    TestCluster.waitUntil(
-        "the paused view has released the row",
-        Duration.ofSeconds(5),
-        () -> !isInWarehouse("Bn5#Ys3!Dk"));
+    fixture.assertRefused("CALL system.expire_snapshots('held_orders')", "55006");
+    fixture.executeSql("RESUME JOB held_total");
+    waitUntilErased("Bn5#Ys3!Dk");
   }
 
   @Test
@@ -259,7 +256,7 @@ class ErasureTest {
             .getFirst();
     fixture.sendValues("visits", 3);
 
-    expireSnapshots("add_visitors_errors");
+    fixture.assertRefused("CALL system.expire_snapshots('add_visitors_errors')", "55006");
     fixture.executeSql("RESUME JOB add_visitors");
 
     fixture.waitForRows("TABLE visitors", "3");

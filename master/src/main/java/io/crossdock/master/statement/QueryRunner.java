@@ -6,6 +6,7 @@ import io.crossdock.master.statement.query.LocalEvaluator;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.QueryResult;
+import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.CopiedTables;
 import io.crossdock.metadata.Cancellation;
@@ -57,6 +58,10 @@ final class QueryRunner {
       Cancellation cancellation) {
     DescribedQuery last = described;
     described = null;
+    StatementScope planningScope =
+        scope.withPlanEvaluator(
+            new PlanEvaluator(
+                sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans));
     PlannedQuery query =
         last != null
                 && last.statement() == statement
@@ -64,14 +69,15 @@ final class QueryRunner {
                 && last.relationsVersion() == getRelationsVersion(scope)
                 && !transaction.hasChanges()
             ? last.query()
-            : PlannedQuery.planClientQuery(
-                statement,
-                parameters,
-                scope.withPlanEvaluator(
-                    new PlanEvaluator(
-                        sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans)),
-                analysisCache);
-    DistributedPlan plan = query.distribute(query.logical().root(), scope);
+            : PlannedQuery.planClientQuery(statement, parameters, planningScope, analysisCache);
+    PlannedQuery restricted = query.restrictScans(planningScope);
+    Replanner replanner = new Replanner();
+    DistributedPlan plan =
+        replanner.distribute(
+            restricted,
+            restricted.logical().root(),
+            scope,
+            next -> QueryResult.resolveSplits(next, scope));
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       List<List<ScalarValue>> rows =
           LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());
@@ -80,7 +86,7 @@ final class QueryRunner {
     transaction.getStatementPin().narrowTo(plan.listScannedVersions());
     copiedTables.addScans(plan);
     return QueryResult.startQuery(
-        sql, query.getColumns(), plan, WorkloadClass.INTERACTIVE, scope, cancellation);
+        sql, query.getColumns(), plan, replanner, WorkloadClass.INTERACTIVE, scope, cancellation);
   }
 
   /** Returns a number that changes with any relation or privilege. */

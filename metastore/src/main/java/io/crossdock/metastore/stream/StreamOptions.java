@@ -32,6 +32,7 @@ public final class StreamOptions {
   public static final String ALLOWED_LATENESS = "allowed_lateness";
   public static final String UPDATE_MODE = "update_mode";
   public static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
+  public static final String CHECKPOINT_STORAGE = "checkpoint_storage";
   public static final String ALLOW_DUPLICATES = "allow_duplicates";
 
   private static final int DEFAULT_PARALLELISM = 8;
@@ -59,12 +60,14 @@ public final class StreamOptions {
                 BOOTSTRAP_SERVERS,
                 TOPIC,
                 EventFormat.DATE_ORDER,
+                EventFormat.NUMERIC_TIME_ZONE,
                 "sasl_username",
                 "sasl_password",
                 StartupOptions.MODE,
                 StartupOptions.TIMESTAMP,
                 StartupOptions.GROUP_ID,
                 PARALLELISM,
+                CHECKPOINT_STORAGE,
                 CHECKPOINT_INTERVAL)));
     checkConnectionOptions("source", source);
     checkAlterableOptions(source);
@@ -113,20 +116,47 @@ public final class StreamOptions {
             Set.of(
                 PARALLELISM,
                 CHECKPOINT_INTERVAL,
+                CHECKPOINT_STORAGE,
+                EventFormat.NUMERIC_TIME_ZONE,
+                SourceEncoding.TOMBSTONE_ORDER,
                 SourceEncoding.DECIMAL_HANDLING_MODE,
                 SourceEncoding.BINARY_HANDLING_MODE,
-                SourceEncoding.ON_UNSUPPORTED_CHANGE)));
+                SourceEncoding.ON_UNSUPPORTED_CHANGE,
+                SourceEncoding.ON_INVALID_EVENT)));
     Map<String, String> options = new TreeMap<>(source.options());
     options.putAll(EventFormat.addUnitCheck(changes));
     SourceDefinition changed = source.withOptions(options);
     checkAlterableOptions(changed);
+    if (changes.keySet().stream().anyMatch(EventFormat::isUnitOption)) {
+      checkNumericTimeZone(changed);
+    }
     return changed;
+  }
+
+  /** Throws 22023 if the numbers of a column can count in UTC or in the source's other zone. */
+  public static void checkNumericTimeZone(SourceDefinition source) {
+    EventFormat format = EventFormat.parseOptions(source.options());
+    SourceEncoding encoding = SourceEncoding.parseOptions(source.options());
+    if (encoding.envelope() != SourceEncoding.Envelope.DEBEZIUM
+        || encoding.registryUrl() != null
+        || format.zone().equals(ZoneOffset.UTC)
+        || source.options().containsKey(EventFormat.NUMERIC_TIME_ZONE)) {
+      return;
+    }
+    for (DataType.Field column : source.columns()) {
+      if (format.hasLocalNumbers(column) && !source.metadataColumns().containsKey(column.name())) {
+        throw createInvalid(
+            "a number in the TIMESTAMPTZ column \"%1$s\" can count from 1970 in UTC, or be a local time in %2$s; set the option %3$s to 'UTC' or '%2$s'"
+                .formatted(column.name(), format.zone(), EventFormat.NUMERIC_TIME_ZONE));
+      }
+    }
   }
 
   private static void checkAlterableOptions(SourceDefinition source) {
     var _ = EventFormat.parseOptions(source.options());
     var _ = SourceEncoding.parseOptions(source.options());
     getParallelism(source);
+    stagesCheckpoints(source);
     if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
       throw createInvalid(
           "%s '%s' is below the minimum of %d ms"
@@ -171,6 +201,17 @@ public final class StreamOptions {
 
   public static Duration getCheckpointInterval(SourceDefinition source) {
     return parseDuration(source.options(), CHECKPOINT_INTERVAL, DEFAULT_CHECKPOINT_INTERVAL);
+  }
+
+  /**
+   * Returns true if the files of checkpoints commit on the masters' disks, and are uploaded later.
+   * That keeps the blob store's latency and stalls out of the freshness. It is off by default,
+   * because each master receives every byte of the job, which has not been measured on a large
+   * cluster. Turn it on for a source on S3 that needs a freshness below 2 s, and writes a few MB/s
+   * at most. See journal/staged-checkpoints.md.
+   */
+  public static boolean stagesCheckpoints(SourceDefinition source) {
+    return parseSwitch(source.options(), CHECKPOINT_STORAGE, "blob_store", "masters");
   }
 
   /** Returns zero if an event counts however late it is. */

@@ -34,16 +34,19 @@ public sealed interface StreamCommand {
   /**
    * One worker's part of a deployment.
    *
+   * @param isAttached see {@link Barrier}
    * @param sources by relation id
    * @param firstReaderIndexes by source id, the worker index of partition 0. Constant in an epoch
    * @param workers the workers of the job, which divide the partitions of each source
    * @param workerIndex the receiver's index in {@code workers}
    * @param packPrefix with a pack id, the directory of the packs of small files; null if there are
    *     none
+   * @param stagesFiles whether files become durable through {@link StageFiles}
    * @param clusterVersion that of the deployment's start
    */
   record Deploy(
       DeploymentId id,
+      boolean isAttached,
       Map<String, SourceDefinition> sources,
       Map<String, Integer> firstReaderIndexes,
       List<NodeAddress> workers,
@@ -51,6 +54,7 @@ public sealed interface StreamCommand {
       List<OutputState> outputs,
       CheckpointInterval interval,
       @Nullable String packPrefix,
+      boolean stagesFiles,
       int clusterVersion) {
     /** Returns the index of the worker that reads a partition. */
     public int getReaderIndex(String sourceId, int partitionId) {

@@ -10,6 +10,7 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,11 @@ final class JobMailbox implements RunningJob {
   private final BiConsumer<JobMailbox, JobCoordinator> endListener;
   private final Queue<Consumer<JobCoordinator>> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
-  private final ReentrantLock lock = new ReentrantLock();
+  private Map<Integer, Long> watchedRowLimits = Map.of();
+  private CompletableFuture<Integer> oversizedStageId = new CompletableFuture<>();
+
+  /** Fair, so that a cancellation or a summary waits for one update and not for an empty queue. */
+  private final ReentrantLock lock = new ReentrantLock(true);
 
   JobMailbox(
       JobSpec spec,
@@ -117,6 +122,7 @@ final class JobMailbox implements RunningJob {
   }
 
   private void applyEvents() {
+    int precedingCount = events.size();
     while (!events.isEmpty() && !job.isEnded()) {
       job.advanceTime(nanoClock.getAsLong());
       try {
@@ -124,6 +130,7 @@ final class JobMailbox implements RunningJob {
           events.remove().accept(job);
         }
         job.updateStages();
+        checkOutputSizes();
       } catch (RuntimeException | AssertionError | StackOverflowError e) {
         LOGGER.error("The coordinator of job {} failed", getSpec().jobId(), e);
         job.endJob(QueryException.from(e), true);
@@ -131,10 +138,33 @@ final class JobMailbox implements RunningJob {
       if (job.isEnded()) {
         endListener.accept(this, job);
       }
+      precedingCount -= MAX_EVENTS_PER_UPDATE;
+      if (precedingCount <= 0 && !events.isEmpty() && !job.isEnded() && lock.hasQueuedThreads()) {
+        scheduleEvents();
+        return;
+      }
     }
     if (job.isEnded()) {
       events.clear();
     }
+  }
+
+  private void checkOutputSizes() {
+    watchedRowLimits.forEach((stageId, limit) -> {
+      if (job.getStatistics().countOutputRows(stageId) > limit) {
+        oversizedStageId.complete(stageId);
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<Integer> watchOutputSizes(Map<Integer, Long> rowLimits) {
+    CompletableFuture<Integer> stageId = new CompletableFuture<>();
+    postEvent(_ -> {
+      watchedRowLimits = rowLimits;
+      oversizedStageId = stageId;
+    });
+    return stageId;
   }
 
   private <T> T callLocked(Supplier<T> action) {

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.exchange.RangeHolders;
 import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.rpc.NodeAddress;
 import java.util.Collection;
@@ -57,6 +58,11 @@ final class JobWorkers {
 
   @Nullable WorkerSlots findWorker(NodeAddress address) {
     return liveWorkers.get(address);
+  }
+
+  /** The writer of a segment replaces the lost copies of its ranges. */
+  boolean isLiveHolder(NodeAddress holder) {
+    return liveWorkers.containsKey(holder) || holder.equals(RangeHolders.ADDRESS);
   }
 
   /** Returns the live workers that have had an attempt of the job. */

@@ -41,10 +41,13 @@ final class RelayPlan {
   /** The relayed reads, with the bytes that one task reads. */
   private final Map<PlanNode.ExchangeRead, Long> taskBytesByRead;
 
-  /** Returns the number of workers that a driver asks for a small input on {@code holderCount}. */
+  /**
+   * Returns the requests that a driver causes for a small input on {@code holderCount} workers: its
+   * own to a row of relays, and as many of a relay.
+   */
   static int countSources(JobSpec job, int workerCount, int holderCount) {
     return isEnabled(job, workerCount) && holderCount >= 2 * getRowSize(workerCount)
-        ? getRowSize(workerCount)
+        ? 2 * getRowSize(workerCount)
         : holderCount;
   }
 
@@ -75,7 +78,7 @@ final class RelayPlan {
     int taskCount = run.estimateTaskCount();
     Map<PlanNode.ExchangeRead, Long> taskBytesByRead = new HashMap<>();
     for (PlanNode.ExchangeRead read : run.reads) {
-      if (run.claims != null && !read.isReplicated()) {
+      if ((run.claims != null || run.copyInputs != null) && !read.isReplicated()) {
         // A band needs tasks with fixed, adjacent partitions.
         continue;
       }

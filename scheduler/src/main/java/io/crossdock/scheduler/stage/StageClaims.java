@@ -11,7 +11,6 @@ import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.protocol.ShardGrant;
 import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,14 +39,14 @@ final class StageClaims {
   /** A core scans this many rows in about the time of a round trip on a busy cluster. */
   private static final long MIN_GRANT_ROWS_PER_CORE = 250_000;
 
+  /** A shuffle request costs about as much as 50,000 rows, so this bounds its share to a fifth. */
+  private static final long MIN_GRANT_ROWS_PER_REQUEST = 200_000;
+
   /** Fewer splits, or less than this many minimum grants, leave nothing to balance. */
   private static final int MIN_UNIT_COUNT = 4;
 
   /** A fixed layout has an object per split. */
   private static final int MAX_FIXED_SPLIT_COUNT = 512;
-
-  /** For a task with a small output, which would otherwise end only to bound that. */
-  private static final long MAX_AGGREGATED_ROWS_PER_CORE = 256_000_000;
 
   private static final int SHARDS_PER_CORE_WITHOUT_MAP = 16;
 
@@ -147,10 +147,34 @@ final class StageClaims {
           scan == null
               ? Long.MAX_VALUE
               : scan.chooseMaxGrantWeight(Arrays.stream(shardWeights).sum());
-      pool = new ShardPool(map, shardWeights, getMinGrantWeight(job), maxGrantWeight);
+      pool =
+          new ShardPool(
+              map,
+              shardWeights,
+              getMinGrantWeight(job),
+              countRequestsPerGrant() * MIN_GRANT_ROWS_PER_REQUEST,
+              maxGrantWeight);
       updateWorkers();
     }
     return pool;
+  }
+
+  private Stream<StageRun> listShuffledInputs() {
+    return run.reads.stream()
+        .filter(read -> !read.isReplicated())
+        .map(read -> run.getInput(read.stageId()));
+  }
+
+  /** Each grant of partitions asks every worker that has shuffled rows. */
+  private long countRequestsPerGrant() {
+    return listShuffledInputs()
+        .mapToLong(input ->
+            input.tasks.stream()
+                .filter(Task::hasStoredOutput)
+                .map(task -> task.producer)
+                .distinct()
+                .count())
+        .sum();
   }
 
   /** Call when the availability of a worker may have changed. */
@@ -234,7 +258,19 @@ final class StageClaims {
             1,
             worker == null ? Integer.MAX_VALUE : worker.getWorker().coreCount());
     int endPartition = scan != null ? 0 : run.getDividedPartitionCount();
-    task.input = new StageLayout.TaskInput(List.of(), 0, endPartition, null, null, driverCount, 0);
+    task.input =
+        new StageLayout.TaskInput(
+            List.of(),
+            0,
+            endPartition,
+            null,
+            null,
+            driverCount,
+            scan != null
+                ? 0
+                : listShuffledInputs()
+                    .mapToLong(input -> input.getOutputSizes().getTotalBytes())
+                    .sum());
   }
 
   /** Returns the input with which an attempt of {@code task} starts on {@code worker}. */
@@ -258,15 +294,16 @@ final class StageClaims {
   }
 
   private ShardGrant createGrant(Task task, int[] shards, WorkerSlots worker) {
+    boolean isOpen = openTasks.get(worker) == task;
     boolean isLast =
-        openTasks.get(worker) != task
+        !isOpen
             || !getPool().hasShardsFor(worker)
-            || getPool().sumWeights(requireNonNull(task.shards)) >= getMaxTaskWeight(worker);
+            || getPool().getAttemptWeight(worker) >= getMaxTaskWeight(worker);
     if (isLast) {
       closeTask(task, worker);
     }
     return scan != null
-        ? scan.createGrant(shards, worker, isLast)
+        ? scan.createGrant(shards, worker, isOpen && getPool().hasGrantedOnlyToReplicas(), isLast)
         : new ShardGrant(map.getShardCount(), shards, List.of(), isLast);
   }
 
@@ -274,11 +311,10 @@ final class StageClaims {
     int coreCount = worker.getWorker().coreCount();
     boolean hasSmallOutput =
         run.stage.partitionCount() == 1
-            && job.workloadClass() == WorkloadClass.INTERACTIVE
             && (run.stage.root() instanceof PlanNode.Aggregate
                 || run.stage.root() instanceof PlanNode.TopN);
     return hasSmallOutput
-        ? coreCount * MAX_AGGREGATED_ROWS_PER_CORE
+        ? coreCount * TaskSizer.getMaxTaskRows(job.workloadClass(), 1)
         : TaskSizer.getMaxTaskRows(job.workloadClass(), coreCount);
   }
 

@@ -10,7 +10,10 @@ import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
+import io.crossdock.sql.optimizer.cost.FilterSampler;
+import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.sql.optimizer.join.JoinPlanner;
+import io.crossdock.sql.optimizer.join.RangeJoinPartitioner;
 import io.crossdock.sql.optimizer.rule.AggregationPushdown;
 import io.crossdock.sql.optimizer.rule.AliasRemover;
 import io.crossdock.sql.optimizer.rule.CatalogRowPruner;
@@ -22,6 +25,7 @@ import io.crossdock.sql.optimizer.rule.JoinRangeInference;
 import io.crossdock.sql.optimizer.rule.LimitPushdown;
 import io.crossdock.sql.optimizer.rule.MarkBuildReducer;
 import io.crossdock.sql.optimizer.rule.MetadataRewriter;
+import io.crossdock.sql.optimizer.rule.PartialFunctionPullUp;
 import io.crossdock.sql.optimizer.rule.PercentileRewriter;
 import io.crossdock.sql.optimizer.rule.PredicatePushdown;
 import io.crossdock.sql.optimizer.rule.TableWriteSorter;
@@ -31,6 +35,7 @@ import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
 import io.crossdock.sql.optimizer.stage.KeyedScanSharing;
 import io.crossdock.sql.optimizer.stage.MaterializationPlanner;
+import io.crossdock.sql.optimizer.stage.NotInPartitioner;
 import io.crossdock.sql.optimizer.stage.StagePlanner;
 import io.crossdock.sql.optimizer.stage.SubplanSharing;
 import io.crossdock.sql.optimizer.stage.TopNAggregationRewriter;
@@ -61,16 +66,26 @@ public final class Optimizer {
    * plan}, in order.
    */
   public DistributedPlan optimize(PlanNode plan) {
-    return optimize(plan, null);
+    return optimize(plan, null, new SizeFeedback());
   }
 
-  /** Like {@link #optimize(PlanNode)}, and reads the copies that {@code copyAdvisor} finds. */
-  public DistributedPlan optimize(PlanNode plan, @Nullable CopyAdvisor copyAdvisor) {
-    return PlanningGuard.runPhase(0, () -> planStages(plan, copyAdvisor));
+  /**
+   * Like {@link #optimize(PlanNode)}, and reads the copies that {@code copyAdvisor} finds. It
+   * applies the observations of {@code feedback}, and adds the plan's checks to it.
+   */
+  public DistributedPlan optimize(
+      PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
+    return PlanningGuard.runPhase(0, () -> planStages(plan, copyAdvisor, feedback));
   }
 
-  private DistributedPlan planStages(PlanNode plan, @Nullable CopyAdvisor copyAdvisor) {
-    CardinalityEstimator estimator = new CardinalityEstimator(scanPlanner, false);
+  private DistributedPlan planStages(
+      PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
+    FilterSampler sampler =
+        settings.isEnabled(Rewrite.FILTER_SAMPLING) && dependsOnEstimates(plan)
+            ? new FilterSampler(scanPlanner, context)
+            : null;
+    CardinalityEstimator estimator =
+        new CardinalityEstimator(scanPlanner, false, sampler, feedback);
     StagePlanner stagePlanner =
         new StagePlanner(scanPlanner, estimator, settings, idAllocator, copyAdvisor);
     PlanNode result =
@@ -92,6 +107,7 @@ public final class Optimizer {
   private PlanNode rewritePlan(
       PlanNode plan, CardinalityEstimator estimator, StagePlanner stagePlanner) {
     PlanNode result = CatalogRowPruner.prunePlan(pushPredicates(plan), context);
+    result = PartialFunctionPullUp.rewritePlan(result);
     if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
       result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
     }
@@ -106,7 +122,24 @@ public final class Optimizer {
                   subplan -> stagePlanner.planSharedStage(planOperators(subplan, estimator)))
               .shareSubplans(result);
     }
-    return planOperators(result, estimator);
+    result = planOperators(result, estimator);
+    CostModel costModel = new CostModel(settings);
+    if (settings.isEnabled(Rewrite.PARTITIONED_RANGE_JOIN)) {
+      result = new RangeJoinPartitioner(estimator, costModel, idAllocator).rewritePlan(result);
+    }
+    return settings.isEnabled(Rewrite.PARTITIONED_NOT_IN)
+        ? new NotInPartitioner(estimator, costModel, idAllocator, stagePlanner).rewritePlan(result)
+        : result;
+  }
+
+  /** Returns false if the plan only filters, limits or totals rows. */
+  private static boolean dependsOnEstimates(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Join _, PlanNode.Window _, PlanNode.Sort _ -> true;
+      case PlanNode.Aggregate aggregate when !aggregate.groupKeys().isEmpty() -> true;
+      case PlanNode.Limit(PlanNode.Sort sort, _, _) -> dependsOnEstimates(sort.input());
+      default -> node.getInputs().stream().anyMatch(Optimizer::dependsOnEstimates);
+    };
   }
 
   private PlanNode planOperators(PlanNode plan, CardinalityEstimator estimator) {

@@ -64,6 +64,32 @@ public final class PlanDefects {
                 .findDifference(current.map(PlanConversions::new).orElse(null)));
   }
 
+  /** Omit this for a sink into a table, whose columns have their own scales. */
+  public static Optional<String> findPaddedResult(StreamPlan stored, StreamPlan current) {
+    return new PlanConversions(stored).padsResultOf(new PlanConversions(current))
+        ? Optional.of(
+            "gives a literal in VALUES or a set operation the scale of a column, such as 1.00 for 1")
+        : Optional.empty();
+  }
+
+  /** Omit this for a sink that only appends, which takes each row when it first passes. */
+  public static Optional<String> findIgnoredFall(StreamPlan stored) {
+    boolean ignoresFall =
+        stored.stages().stream()
+            .anyMatch(stage ->
+                switch (stage.head()) {
+                  case StageHead.Keyed(_, KeyedFunction.TimeFilter filter) ->
+                      !filter.followsFalls()
+                          && filter.threshold() != null
+                          && FallingThresholds.canFall(filter.threshold(), stored.context());
+                  case StageHead.Keyed(_, KeyedFunction.RetractionFilter _) -> true;
+                  default -> false;
+                });
+    return ignoresFall
+        ? Optional.of("keeps the highest value of an expression of now() that can fall")
+        : Optional.empty();
+  }
+
   private static boolean ignoresItsCalls(AggregationPlan plan) {
     Set<Column> readColumns = new HashSet<>(plan.output().getOutputColumns());
     plan.output().findNodes(PlanNode.class).stream()

@@ -132,9 +132,11 @@ record Deployment(
   /** Returns the part of each worker. */
   List<StreamCommand.Deploy> buildCommands(
       DeploymentStart start,
+      boolean isAttached,
       Map<String, Integer> firstReaderIndexes,
       CheckpointInterval interval,
-      @Nullable String packPrefix) {
+      @Nullable String packPrefix,
+      boolean stagesFiles) {
     List<List<StreamCommand.OutputState>> outputStates =
         outputs.stream().map(output -> buildOutputStates(start.snapshot(), output)).toList();
     Map<String, SourceDefinition> sources = start.getSources();
@@ -142,6 +144,7 @@ record Deployment(
         .mapToObj(index ->
             new StreamCommand.Deploy(
                 id,
+                isAttached,
                 sources,
                 Map.copyOf(Maps.filterKeys(firstReaderIndexes, sources::containsKey)),
                 workers,
@@ -149,6 +152,7 @@ record Deployment(
                 outputStates.stream().map(states -> states.get(index)).toList(),
                 interval,
                 packPrefix,
+                stagesFiles,
                 ClusterVersion.getVersion(start.snapshot())))
         .toList();
   }

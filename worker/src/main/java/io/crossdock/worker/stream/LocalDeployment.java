@@ -61,10 +61,9 @@ final class LocalDeployment {
   private volatile boolean isAttached;
 
   /** Creates the tasks, without starting them. */
-  LocalDeployment(
-      DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget, boolean isAttached) {
+  LocalDeployment(DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget) {
     this.job = job;
-    this.isAttached = isAttached;
+    isAttached = deploy.isAttached();
     this.deploy = deploy;
     worker = job.getWorker();
     graph = new JobGraph(deploy);
@@ -107,6 +106,10 @@ final class LocalDeployment {
 
   /** Returns the directory to use instead of {@code parent}, which can be in a pack. */
   String resolveDirectory(String outputId, long checkpointId, String parent) {
+    FileStager stager = job.getStager();
+    if (stager != null && !rewritingOutputIds.contains(outputId)) {
+      return stager.resolveDirectory(parent);
+    }
     Long packId = packIds.get(checkpointId);
     return packId == null || rewritingOutputIds.contains(outputId)
         ? parent
@@ -233,8 +236,10 @@ final class LocalDeployment {
       sendReport(report);
       return;
     }
-    job.getPacks()
-        .recordReport(getPackId(report.checkpointId()))
+    FileStager stager = job.getStager();
+    (stager == null
+            ? job.getPacks().recordReport(getPackId(report.checkpointId()))
+            : stager.flushFiles())
         .thenRun(() -> sendReport(report))
         .exceptionally(failure -> {
           reportFailure(List.of(), failure);

@@ -13,9 +13,11 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.streaming.StreamService;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import java.util.HashMap;
 import java.util.List;
@@ -61,6 +63,26 @@ record SourceScanPlanner(
                     ScalarValue.ofNull(),
                     ScalarValue.ofNull())));
     return new TableStatistics(scaleCount(actual.rowCount()), columns);
+  }
+
+  @Override
+  public List<RowBatch> getSample(ScanSource source, List<TableColumn> columns) {
+    return source instanceof ScanSource.IcebergTable table
+        ? files.getSamples().getSample(files.loadTable(table.metadataLocation()), columns)
+        : List.of();
+  }
+
+  @Override
+  public double estimateValueBytes(ScanSource source, TableColumn column) {
+    return source instanceof ScanSource.IcebergTable table
+        ? files.getSamples().estimateValueBytes(files.loadTable(table.metadataLocation()), column)
+        : 0;
+  }
+
+  @Override
+  public boolean isClustered(PlanNode.TableScan scan, Column key) {
+    return scan.source() instanceof ScanSource.IcebergTable table
+        && files.loadTable(table.metadataLocation()).isClustered(scan, key);
   }
 
   @Override

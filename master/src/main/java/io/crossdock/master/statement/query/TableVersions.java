@@ -8,6 +8,7 @@ import io.crossdock.catalog.RestorePoint;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableHistory;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.metastore.catalog.MisdatedPeriod;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.ReplacedTables;
 import io.crossdock.plan.PlanNode;
@@ -131,6 +132,10 @@ public final class TableVersions {
       return getBySnapshotId(value);
     }
     Instant time = Instant.EPOCH.plus(value, ChronoUnit.MICROS);
+    MisdatedPeriod.checkTime(
+        scope.services().context().log().getLocalSnapshot(),
+        versions.stream().map(version -> version.point().validFrom()).toList(),
+        time);
     // Versions overlap after a commit by a clock that was ahead; the later one was current.
     return getFirst(
         versions.reversed(), point -> point.isValidAt(time), "that was current at " + time);
