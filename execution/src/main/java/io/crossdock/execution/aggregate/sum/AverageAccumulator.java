@@ -1,5 +1,9 @@
 package io.crossdock.execution.aggregate.sum;
 
+import io.crossdock.vector.NarrowQuotients;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.execution.aggregate.accumulator.CompositeAccumulator;
 import io.crossdock.execution.aggregate.accumulator.CountAccumulator;
 import io.crossdock.execution.aggregate.accumulator.StateWords;
@@ -11,6 +15,9 @@ import java.util.List;
 public final class AverageAccumulator extends CompositeAccumulator {
   private final CountAccumulator counts;
   private final SumAccumulator sums;
+  private final NarrowQuotients quotients = new NarrowQuotients();
+  private final LongVector rowCounts = new LongVector(DataType.BIGINT);
+  private final LongVector totals = new LongVector(DataType.BIGINT);
 
   public AverageAccumulator(SumAccumulator sums, int sumStateColumnCount, StateWords store) {
     counts = addPart(new CountAccumulator(store), 1);
@@ -25,8 +32,8 @@ public final class AverageAccumulator extends CompositeAccumulator {
 
   @Override
   public void readResults(int[] groupIds, int count, FlatVector results) {
-    results.clear();
-    for (int i = 0; i < count; i++) {
+    if (sums instanceof ExactSumAccumulator exactSums && results instanceof BytesVector numbers && tryDivideBatch(exactSums, groupIds, count, numbers)) { return; }
+ results.clear(); for (int i = 0; i < count; i++) {
       long rowCount = counts.getCount(groupIds[i]);
       if (rowCount == 0) {
         results.appendNull();
@@ -34,5 +41,15 @@ public final class AverageAccumulator extends CompositeAccumulator {
         sums.appendAverage(groupIds[i], rowCount, results);
       }
     }
+  }
+
+  /** Returns false if a total is large or a group has no rows. */
+  private boolean tryDivideBatch(ExactSumAccumulator exactSums, int[] groupIds, int count, BytesVector results) {
+    if (exactSums.hasCarries()) {
+      return false;
+    }
+    counts.readResults(groupIds, count, rowCounts);
+    exactSums.readResults(groupIds, count, totals);
+    return quotients.tryDivide(totals.getValues(), exactSums.getScale(), rowCounts.getValues(), 0, count, results);
   }
 }

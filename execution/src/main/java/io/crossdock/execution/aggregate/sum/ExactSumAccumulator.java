@@ -256,7 +256,11 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
     }
   }
 
-  boolean isEmpty(int groupId) {
+  boolean hasCarries() { return carries.length > 0; }
+
+ int getScale() { return scale; }
+
+boolean isEmpty(int groupId) {
     return getWord(groupId) == 0;
   }
 
