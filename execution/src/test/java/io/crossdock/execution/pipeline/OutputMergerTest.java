@@ -129,7 +129,7 @@ class OutputMergerTest {
 
   @Test
   void aggregatesTheDeferredRowsOfAllDriversOnce() {
-    for (DataType type : List.of(DataType.BIGINT, DataType.TEXT)) {
+    for (DataType type : List.of(DataType.BIGINT, DataType.DOUBLE)) {
       TestContext context = new TestContext();
       DriverResult result =
           runDrivers(context, OutputMergerTest::countRows, type, drawSparseKeys(type, 160_000));
