@@ -143,16 +143,29 @@ public final class BytesVector extends VariableWidthVector {
     int last = length - Long.BYTES;
     int span = Math.min(last, 3 * Long.BYTES);
     int step = (span + 1) / 3;
-    long difference = compareWords(left, leftStart, right, rightStart, last)
-        | compareWords(left, leftStart, right, rightStart, last - step)
-        | compareWords(left, leftStart, right, rightStart, last - span + step)
-        | compareWords(left, leftStart, right, rightStart, last - span);
+    long difference =
+        compareWords(left, leftStart, right, rightStart, last)
+            | compareWords(left, leftStart, right, rightStart, last - step)
+            | compareWords(left, leftStart, right, rightStart, last - span + step)
+            | compareWords(left, leftStart, right, rightStart, last - span);
     int prefixLength = last - span;
-    return prefixLength == 0 ? difference : difference | (Arrays.mismatch(left, leftStart, leftStart + prefixLength, right, rightStart, rightStart + prefixLength) + 1);
+    return prefixLength == 0
+        ? difference
+        : difference
+            | (Arrays.mismatch(
+                    left,
+                    leftStart,
+                    leftStart + prefixLength,
+                    right,
+                    rightStart,
+                    rightStart + prefixLength)
+                + 1);
   }
 
-  private static long compareWords(byte[] left, int leftStart, byte[] right, int rightStart, int offset) {
-    return (long) LONGS.get(left, leftStart + offset) ^ (long) LONGS.get(right, rightStart + offset);
+  private static long compareWords(
+      byte[] left, int leftStart, byte[] right, int rightStart, int offset) {
+    return (long) LONGS.get(left, leftStart + offset)
+        ^ (long) LONGS.get(right, rightStart + offset);
   }
 
   @Override

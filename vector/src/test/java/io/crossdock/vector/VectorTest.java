@@ -1,7 +1,5 @@
 package io.crossdock.vector;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.vector.ScalarValue.DoubleValue;
@@ -12,8 +10,10 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,7 +188,8 @@ final class VectorTest {
       Set<Long> words = new HashSet<>();
       for (int row = 0; row < strings.getSize(); row++) {
         assertThat(strings.computeDifference(0, strings, row) == 0).isEqualTo(row < 2);
-        words.add(VectorHasher.computeTransientWord(strings.getData(), strings.getStarts()[row], length));
+        words.add(
+            VectorHasher.computeTransientWord(strings.getData(), strings.getStarts()[row], length));
       }
       assertThat(words).hasSize(length + 1);
     }

@@ -1,8 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import java.util.ArrayList;
-import io.crossdock.vector.BytesVector;
-import io.crossdock.vector.DictionaryVector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,12 +9,15 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WriteTarget.Compression;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -153,15 +153,21 @@ class RoundTripTest {
       DictionaryVector names = new DictionaryVector(DataType.TEXT);
       int[] indexes = names.reset(entries, batch == 3 ? 1 : RowBatch.MAX_ROW_COUNT);
       for (int row = 0; row < names.getSize(); row++) {
-        indexes[row] = row > 0 && random.nextInt(4) > 0 ? indexes[row - 1] : random.nextInt(entries.getSize());
+        indexes[row] =
+            row > 0 && random.nextInt(4) > 0 ? indexes[row - 1] : random.nextInt(entries.getSize());
       }
       batches.add(RowBatch.of(names.getSize(), names));
     }
     try (ParquetFixture fixture = new ParquetFixture(false)) {
-      WriteTarget target = WriteTarget.of(directory.toString(), List.of(TableColumn.of("name", DataType.TEXT, true)));
+      WriteTarget target =
+          WriteTarget.of(
+              directory.toString(), List.of(TableColumn.of("name", DataType.TEXT, true)));
       Path file = Path.of(fixture.writeBatches(target, batches).getFirst().path());
       TableScan scan = fixture.createFileScan(file);
-      assertRowsEqual(fixture.readRows(scan), batches.stream().flatMap(batch -> ParquetFixture.toRows(batch).stream()).toList(), scan);
+      assertRowsEqual(
+          fixture.readRows(scan),
+          batches.stream().flatMap(batch -> ParquetFixture.toRows(batch).stream()).toList(),
+          scan);
     }
   }
 

@@ -130,8 +130,9 @@ public final class PartialAggregationOperator implements Operator, DeferredRows.
         && lastSample.repeatFraction() < MAX_DEFERRED_REPEAT_FRACTION
         && aggregator.getHashTableBytes() < maxTableBytes / 2
         && aggregator.hashesEachRow()
- // Copying long keys twice costs what their cache misses would.
- && node.groupKeys().stream().noneMatch(key -> key.type().hasByteOrder() || key.type().isNested())
+        // Copying long keys twice costs what their cache misses would.
+        && node.groupKeys().stream()
+            .noneMatch(key -> key.type().hasByteOrder() || key.type().isNested())
         && !context.getEvaluationContext().isStream();
   }
 

@@ -14,9 +14,8 @@ public final class XxHash64 {
   private XxHash64() {}
 
   public static long hashInt(int value) {
-    return finishHash(addInt(PRIME_5 + Integer.BYTES, value)); }
-
-  
+    return finishHash(addInt(PRIME_5 + Integer.BYTES, value));
+  }
 
   public static long hashLong(long value) {
     return finishHash(addLong(PRIME_5 + Long.BYTES, value));
@@ -90,8 +89,7 @@ public final class XxHash64 {
   }
 
   private static long addInt(long hash, long value) {
-    return Long.rotateLeft(hash ^ ((value & 0xFFFFFFFFL) * PRIME_1), 23) * PRIME_2
-        + PRIME_3;
+    return Long.rotateLeft(hash ^ ((value & 0xFFFFFFFFL) * PRIME_1), 23) * PRIME_2 + PRIME_3;
   }
 
   private static long finishHash(long hash) {

@@ -59,7 +59,9 @@ final class BytesEncoder implements ValueEncoder {
       }
       if (isDictionary && rows != null && values.getSize() <= MAX_TRANSLATED_DICTIONARY_SIZE) {
         translateIndexes((BytesVector) values, rows, offset, count);
-      } else if (isDictionary && rows != null) { addRuns(values, rows, offset, count); } else {
+      } else if (isDictionary && rows != null) {
+        addRuns(values, rows, offset, count);
+      } else {
         // The values may be scattered over a join's build side. The cache misses of a copy overlap,
         // and those of the dictionary's branching probes do not.
         copyValues(values, rows, offset, count);
@@ -94,7 +96,10 @@ final class BytesEncoder implements ValueEncoder {
     missingEntries = missingEntries.length < count ? new int[count] : missingEntries;
     int runCount = 1;
     missingEntries[0] = rows[offset];
-    for (int i = 1; i < count; i++) { missingEntries[runCount] = rows[offset + i]; runCount += -(rows[offset + i] ^ rows[offset + i - 1]) >>> 31; }
+    for (int i = 1; i < count; i++) {
+      missingEntries[runCount] = rows[offset + i];
+      runCount += -(rows[offset + i] ^ rows[offset + i - 1]) >>> 31;
+    }
     copyValues(entries, missingEntries, 0, runCount);
     movePendingValuesToDictionary();
     // The expansion runs backwards, because it is in place.

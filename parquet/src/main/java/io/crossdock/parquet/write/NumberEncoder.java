@@ -1,7 +1,5 @@
 package io.crossdock.parquet.write;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.XxHash64;
 import io.crossdock.vector.DoubleVector;
@@ -12,6 +10,8 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.DoubleValue;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.encoding.ByteSink;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
@@ -57,7 +57,7 @@ final class NumberEncoder implements ValueEncoder {
   private boolean isFirstPage = true;
   private boolean usesDictionary;
   private boolean isPlain;
- private boolean hasRuns;
+  private boolean hasRuns;
 
   NumberEncoder(
       LeafColumn leaf, PageBuffers buffers, ValueSketches sketches, boolean isCompressed) {
@@ -136,7 +136,9 @@ final class NumberEncoder implements ValueEncoder {
     if (isFirstPage) {
       return encodeFirstPage(count, sink);
     }
-    return usesDictionary && tryEncodeIndexes(count, MAX_DICTIONARY_SIZE, sink.getSize(), sink) ? Encoding.RLE_DICTIONARY : encodeWithoutDictionary(count, sink);
+    return usesDictionary && tryEncodeIndexes(count, MAX_DICTIONARY_SIZE, sink.getSize(), sink)
+        ? Encoding.RLE_DICTIONARY
+        : encodeWithoutDictionary(count, sink);
   }
 
   /** Chooses the encoding of the chunk. */
@@ -147,12 +149,18 @@ final class NumberEncoder implements ValueEncoder {
     Encoding encoding = encodeWithoutDictionary(count, sink);
     double bitsPerValue = (sink.getSize() - start) * (double) Byte.SIZE / count;
     boolean leavesRunsToCodec = !isPlain && isCompressed && bitsPerValue > Byte.SIZE && hasRuns;
-    int sizeLimit = bitsPerValue > COMPACT_BITS_PER_VALUE ? MAX_FIRST_PAGE_DICTIONARY_SIZE : 1 << (int) (bitsPerValue * MAX_NARROW_DICTIONARY_RATIO);
-    if (!leavesRunsToCodec && sizeLimit > 1 && tryEncodeIndexes(count, Math.min(sizeLimit, count / 4), start, sink)) {
+    int sizeLimit =
+        bitsPerValue > COMPACT_BITS_PER_VALUE
+            ? MAX_FIRST_PAGE_DICTIONARY_SIZE
+            : 1 << (int) (bitsPerValue * MAX_NARROW_DICTIONARY_RATIO);
+    if (!leavesRunsToCodec
+        && sizeLimit > 1
+        && tryEncodeIndexes(count, Math.min(sizeLimit, count / 4), start, sink)) {
       return Encoding.RLE_DICTIONARY;
     }
     dictionary.clear();
-    if (leavesRunsToCodec || (!isPlain && bitsPerValue > MAX_DELTA_RATIO * (is32Bits ? Integer.SIZE : Long.SIZE))) {
+    if (leavesRunsToCodec
+        || (!isPlain && bitsPerValue > MAX_DELTA_RATIO * (is32Bits ? Integer.SIZE : Long.SIZE))) {
       isPlain = true;
       sink.setSize(start);
       return encodeWithoutDictionary(count, sink);
@@ -160,7 +168,9 @@ final class NumberEncoder implements ValueEncoder {
     return encoding;
   }
 
-  /** Replaces the bytes from {@code start}, unless the dictionary would exceed {@code sizeLimit}. */
+  /**
+   * Replaces the bytes from {@code start}, unless the dictionary would exceed {@code sizeLimit}.
+   */
   private boolean tryEncodeIndexes(int count, int sizeLimit, int start, ByteSink sink) {
     int[] indexes = buffers.getInts(count);
     usesDictionary = dictionary.tryAddValues(pending, count, indexes, sizeLimit);
@@ -179,8 +189,6 @@ final class NumberEncoder implements ValueEncoder {
     return count >= runCount * MIN_SHORT_RUN_LENGTH && count <= runCount * MAX_SHORT_RUN_LENGTH;
   }
 
-  
-
   private Encoding encodeWithoutDictionary(int count, ByteSink sink) {
     if (isPlain) {
       writePlainValues(pending, count, sink);
@@ -193,7 +201,8 @@ final class NumberEncoder implements ValueEncoder {
   private void writePlainValues(long[] values, int count, ByteSink sink) {
     int byteCount = count * (is32Bits ? Integer.BYTES : Long.BYTES);
     int start = sink.allocate(byteCount);
-    ByteBuffer output = ByteBuffer.wrap(sink.getBytes(), start, byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer output =
+        ByteBuffer.wrap(sink.getBytes(), start, byteCount).order(ByteOrder.LITTLE_ENDIAN);
     if (is32Bits) {
       int[] narrowValues = buffers.getInts(count);
       for (int i = 0; i < count; i++) {
@@ -251,7 +260,9 @@ final class NumberEncoder implements ValueEncoder {
   private int removeRepeats(int count, EncodedValues page) {
     long[] values = pending;
     int keptCount = 0;
-    if (page.min() instanceof LongValue(long min) && page.max() instanceof LongValue(long max) && Long.compareUnsigned(max - min, count / 2) < 0) {
+    if (page.min() instanceof LongValue(long min)
+        && page.max() instanceof LongValue(long max)
+        && Long.compareUnsigned(max - min, count / 2) < 0) {
       int rangeSize = (int) (max - min) + 1;
       int[] isPresent = buffers.getInts(rangeSize);
       Arrays.fill(isPresent, 0, rangeSize, 0);

@@ -54,7 +54,9 @@ final class SkewSplitter {
       // This sort orders only the rows of each file.
       return findProbeRead(sort.input());
     }
-    if (node instanceof PlanNode.Join join && !join.type().tracksBuildMatches() && join.left() instanceof PlanNode.Sort sort) {
+    if (node instanceof PlanNode.Join join
+        && !join.type().tracksBuildMatches()
+        && join.left() instanceof PlanNode.Sort sort) {
       // No result depends on the order of a join's input.
       return findProbeRead(sort.input());
     }

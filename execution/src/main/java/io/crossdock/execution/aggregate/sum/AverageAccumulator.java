@@ -1,14 +1,14 @@
 package io.crossdock.execution.aggregate.sum;
 
-import io.crossdock.vector.NarrowQuotients;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.LongVector;
-import io.crossdock.vector.BytesVector;
 import io.crossdock.execution.aggregate.accumulator.CompositeAccumulator;
 import io.crossdock.execution.aggregate.accumulator.CountAccumulator;
 import io.crossdock.execution.aggregate.accumulator.StateWords;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.NarrowQuotients;
 import java.util.List;
 
 /** {@code avg}. The state is the count and then the state of the sum. */
@@ -32,8 +32,13 @@ public final class AverageAccumulator extends CompositeAccumulator {
 
   @Override
   public void readResults(int[] groupIds, int count, FlatVector results) {
-    if (sums instanceof ExactSumAccumulator exactSums && results instanceof BytesVector numbers && tryDivideBatch(exactSums, groupIds, count, numbers)) { return; }
- results.clear(); for (int i = 0; i < count; i++) {
+    if (sums instanceof ExactSumAccumulator exactSums
+        && results instanceof BytesVector numbers
+        && tryDivideBatch(exactSums, groupIds, count, numbers)) {
+      return;
+    }
+    results.clear();
+    for (int i = 0; i < count; i++) {
       long rowCount = counts.getCount(groupIds[i]);
       if (rowCount == 0) {
         results.appendNull();
@@ -44,12 +49,14 @@ public final class AverageAccumulator extends CompositeAccumulator {
   }
 
   /** Returns false if a total is large or a group has no rows. */
-  private boolean tryDivideBatch(ExactSumAccumulator exactSums, int[] groupIds, int count, BytesVector results) {
+  private boolean tryDivideBatch(
+      ExactSumAccumulator exactSums, int[] groupIds, int count, BytesVector results) {
     if (exactSums.hasCarries()) {
       return false;
     }
     counts.readResults(groupIds, count, rowCounts);
     exactSums.readResults(groupIds, count, totals);
-    return quotients.tryDivide(totals.getValues(), exactSums.getScale(), rowCounts.getValues(), 0, count, results);
+    return quotients.tryDivide(
+        totals.getValues(), exactSums.getScale(), rowCounts.getValues(), 0, count, results);
   }
 }

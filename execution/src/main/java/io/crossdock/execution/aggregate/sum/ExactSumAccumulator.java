@@ -256,11 +256,15 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
     }
   }
 
-  boolean hasCarries() { return carries.length > 0; }
+  boolean hasCarries() {
+    return carries.length > 0;
+  }
 
- int getScale() { return scale; }
+  int getScale() {
+    return scale;
+  }
 
-boolean isEmpty(int groupId) {
+  boolean isEmpty(int groupId) {
     return getWord(groupId) == 0;
   }
 

@@ -1,9 +1,7 @@
 package io.crossdock.sql.optimizer.stage;
 
-import org.jspecify.annotations.Nullable;
-import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Filter;
 import io.crossdock.plan.PlanNode.Join;
@@ -12,6 +10,7 @@ import io.crossdock.plan.PlanNode.Sort;
 import io.crossdock.plan.PlanNode.TableWrite;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.ColumnEstimate;
 import io.crossdock.sql.optimizer.cost.Estimate;
@@ -20,6 +19,7 @@ import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.storage.BlobStores;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts the probe rows of each partition of a join by the join key, before an unsorted write to S3.
@@ -34,7 +34,8 @@ record WriteClustering(CardinalityEstimator estimator, OptimizerSettings setting
   /** {@code input} is the fragment of the input of {@code write}. */
   Fragment sortInput(TableWrite write, Fragment input) {
     List<Set<Column>> keys = input.partitionKeys();
-    boolean isApplicable = settings.isEnabled(Rewrite.WRITE_CLUSTERING)
+    boolean isApplicable =
+        settings.isEnabled(Rewrite.WRITE_CLUSTERING)
             && BlobStores.isRemote(write.target().directory())
             && write.target().compression() != WriteTarget.Compression.NONE
             && write.changes() == null
@@ -42,7 +43,9 @@ record WriteClustering(CardinalityEstimator estimator, OptimizerSettings setting
     // Only the logical plan has estimates.
     Join logical = isApplicable ? findJoin(write.input(), keys) : null;
     Join planned = findJoin(input.root(), keys);
-    return logical != null && planned != null && estimateRepeatedFraction(logical, write.columns()) >= MIN_REPEATED_FRACTION
+    return logical != null
+            && planned != null
+            && estimateRepeatedFraction(logical, write.columns()) >= MIN_REPEATED_FRACTION
         ? input.withRoot(sortProbe(input.root(), planned))
         : input;
   }
@@ -50,7 +53,10 @@ record WriteClustering(CardinalityEstimator estimator, OptimizerSettings setting
   /** Returns the join on {@code keys} whose order of rows {@code node} keeps. */
   private static @Nullable Join findJoin(PlanNode node, List<Set<Column>> keys) {
     return switch (node) {
-      case Join join when keys.stream().allMatch(key -> join.keys().stream().anyMatch(pair -> key.contains(pair.left()))) -> join;
+      case Join join
+          when keys.stream()
+              .allMatch(key -> join.keys().stream().anyMatch(pair -> key.contains(pair.left()))) ->
+          join;
       case Project _, Filter _, Join _ -> findJoin(node.getInputs().getFirst(), keys);
       default -> null;
     };
@@ -58,9 +64,11 @@ record WriteClustering(CardinalityEstimator estimator, OptimizerSettings setting
 
   private static PlanNode sortProbe(PlanNode node, Join join) {
     if (node != join) {
-      return node.mapInputs(input -> input == node.getInputs().getFirst() ? sortProbe(input, join) : input);
+      return node.mapInputs(
+          input -> input == node.getInputs().getFirst() ? sortProbe(input, join) : input);
     }
-    List<SortKey> keys = join.keys().stream().map(pair -> SortKey.ofAscending(pair.left())).toList();
+    List<SortKey> keys =
+        join.keys().stream().map(pair -> SortKey.ofAscending(pair.left())).toList();
     return Plans.replaceInputs(join, new Sort(join.left(), keys), join.right(), join.isBroadcast());
   }
 
@@ -70,11 +78,13 @@ record WriteClustering(CardinalityEstimator estimator, OptimizerSettings setting
     List<Column> probeKeys = join.keys().stream().map(JoinKey::left).toList();
     // A filter, such as one on time, tends to keep all rows of a key or none.
     ColumnEstimate firstKey = probe.getColumn(probeKeys.getFirst());
-    double matchCount = probeKeys.size() == 1
+    double matchCount =
+        probeKeys.size() == 1
             ? Math.max(probe.rowCount(), firstKey.sourceRowCount()) / firstKey.domainSize()
             : probe.rowCount() / probe.getGroupCount(probeKeys);
     return (1 - 1 / Math.max(1, matchCount))
-        * CardinalityEstimator.getRowBytes(columns.stream().filter(join.right().getOutputColumns()::contains).toList())
+        * CardinalityEstimator.getRowBytes(
+            columns.stream().filter(join.right().getOutputColumns()::contains).toList())
         / CardinalityEstimator.getRowBytes(columns);
   }
 }
