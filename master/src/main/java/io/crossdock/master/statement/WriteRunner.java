@@ -151,10 +151,11 @@ public final class WriteRunner {
             ? "CREATE TABLE AS"
             : plan.formatCommandTag(result);
       } catch (WritePlan.RewriteConflictException conflict) {
-        if (attempt == MAX_REWRITE_ATTEMPTS) {
+        // Any write can find the conflict of an earlier row change of its transaction.
+        if (queue == null || attempt == MAX_REWRITE_ATTEMPTS) {
           throw conflict;
         }
-        requireNonNull(queue).requestPriority(stopwatch.elapsed());
+        queue.requestPriority(stopwatch.elapsed());
         queue.waitForTurn(cancellation);
         scope = scope.withTransaction(transaction.refreshView());
         transaction.stageChange(view -> WriteIntent.abortWrite(view, plan.writeId()));

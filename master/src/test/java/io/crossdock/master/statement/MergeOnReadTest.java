@@ -1,5 +1,7 @@
 package io.crossdock.master.statement;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -240,6 +242,27 @@ class MergeOnReadTest {
       assertThat(runSql(session, "SELECT x FROM counters ORDER BY id"))
           .containsExactly(
               "" + counts.get(0).get(), "" + (counts.get(1).get() + counts.get(2).get()), "0", "0");
+    }
+  }
+
+  @Test
+  void reportsAConflictThatALaterInsertOfTheTransactionFinds() throws Exception {
+    createTable("raced", 1);
+    runSql(session, "CREATE TABLE log (id int); BEGIN; UPDATE raced SET x = 1");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      runSql(other, "BEGIN; UPDATE raced SET x = 2");
+      List<CompletableFuture<Boolean>> releases =
+          Stream.of("worker-1", "worker-2").map(cluster::blockWorkerIo).toList();
+      Future<?> insert = executor.submit(() -> assertSqlState(session, "INSERT INTO log SELECT generate_series(1, 2)", "40001"));
+      try (Session observer = cluster.openSession("master-1")) {
+        while (runSql(observer, "SELECT job_id FROM system.jobs WHERE sql LIKE 'INSERT INTO log%'").isEmpty()) {
+          Thread.sleep(10);
+        }
+        runSql(other, "COMMIT");
+      } finally {
+        releases.forEach(release -> release.complete(true));
+      }
+      insert.get();
     }
   }
 
