@@ -1,7 +1,5 @@
 package io.crossdock.master.statement;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,9 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -253,9 +253,12 @@ class MergeOnReadTest {
       runSql(other, "BEGIN; UPDATE raced SET x = 2");
       List<CompletableFuture<Boolean>> releases =
           Stream.of("worker-1", "worker-2").map(cluster::blockWorkerIo).toList();
-      Future<?> insert = executor.submit(() -> assertSqlState(session, "INSERT INTO log SELECT generate_series(1, 2)", "40001"));
+      Future<?> insert =
+          executor.submit(() ->
+              assertSqlState(session, "INSERT INTO log SELECT generate_series(1, 2)", "40001"));
       try (Session observer = cluster.openSession("master-1")) {
-        while (runSql(observer, "SELECT job_id FROM system.jobs WHERE sql LIKE 'INSERT INTO log%'").isEmpty()) {
+        while (runSql(observer, "SELECT job_id FROM system.jobs WHERE sql LIKE 'INSERT INTO log%'")
+            .isEmpty()) {
           Thread.sleep(10);
         }
         runSql(other, "COMMIT");
