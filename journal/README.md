@@ -75,6 +75,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Relays for small shuffles](shuffle-relays.md)
 - [Priorities on the network between workers](network-priorities.md)
 - [Sharing the blob store](store-congestion.md)
+- [S3 limits that came from Garage](s3-limits.md)
 - [Checkpoints on a busy blob store](checkpoint-latency.md)
 - [Kafka and S3 as they are operated](real-services.md)
 - [Queries on live data](live-queries.md)

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import io.crossdock.storage.FeatureFlag;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -60,7 +61,8 @@ public final class RowGroupSelector {
   /** Returns a subset of {@code input} that has all rows of {@code scan}. Does not block. */
   public ScanInput selectSplits(PlanNode.TableScan scan, ScanInput input) {
     Expression filter = scan.filter();
-    if (filter == null
+    if (!FeatureFlag.ROW_GROUP_SELECTION.isEnabled()
+        || filter == null
         || input.countSplits() < 2
         || !(scan.source() instanceof ScanSource.IcebergTable)
         || input

@@ -1,5 +1,7 @@
 package io.crossdock.master;
 
+import io.crossdock.storage.FeatureFlag;
+import java.io.Closeable;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
@@ -391,5 +393,19 @@ final class DerivedDataTest {
     assertThat(runSql(derived, query))
         .as("seed %d: %s", SEED, query)
         .isEqualTo(runSql(reference, query));
+  }
+
+  @Test
+  void featureFlagsEndTheUseOfDerivedData() throws IOException {
+    compareUntilUsed(JOIN, BUCKET_COUNTER);
+    compareUntilUsed(LOOKUP, INDEX_COUNTER);
+    compareFrequentFilters();
+    try (Closeable _ = FeatureFlag.BUCKETED_COPIES.disableTemporarily();
+        Closeable _ = FeatureFlag.KEY_INDEXES.disableTemporarily();
+        Closeable _ = FeatureFlag.SORTED_COPIES.disableTemporarily()) {
+      assertThat(compareAndCount(JOIN, BUCKET_COUNTER)).isZero();
+      assertThat(compareAndCount(LOOKUP, INDEX_COUNTER)).isZero();
+      assertThat(compareAndCount(FREQUENT_FILTER.formatted(96), COPY_COUNTER)).isZero();
+    }
   }
 }

@@ -1,5 +1,8 @@
 package io.crossdock.storage;
 
+import com.google.common.annotations.VisibleForTesting;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.io.Closeable;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.Arrays;
@@ -58,10 +61,17 @@ public enum FeatureFlag {
 
   private static final String PROPERTY_NAME = "crossdock.disabledFeatures";
   private static final Set<FeatureFlag> DISABLED =
-      parseNames(System.getProperty(PROPERTY_NAME, ""));
+      new CopyOnWriteArraySet<>(parseNames(System.getProperty(PROPERTY_NAME, "")));
 
   public boolean isEnabled() {
     return !DISABLED.contains(this);
+  }
+
+  /** Disables the feature in this process until the result is closed. */
+  @VisibleForTesting
+  public Closeable disableTemporarily() {
+    DISABLED.add(this);
+    return () -> DISABLED.remove(this);
   }
 
   /** Parses names such as {@code aggregate_reuse,key_indexes}, in any letter case. */
@@ -85,6 +95,6 @@ public enum FeatureFlag {
 
   /** Returns the disabled features. A node calls this at its start, to reject an unknown name. */
   public static Set<FeatureFlag> getDisabledFeatures() {
-    return DISABLED;
+    return Set.copyOf(DISABLED);
   }
 }

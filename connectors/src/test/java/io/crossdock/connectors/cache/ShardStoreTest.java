@@ -1,5 +1,7 @@
 package io.crossdock.connectors.cache;
 
+import io.crossdock.storage.FeatureFlag;
+import java.io.Closeable;
 import static io.crossdock.connectors.cache.StoreCluster.CAPACITY_BYTES;
 import static io.crossdock.connectors.cache.StoreCluster.FILE_BYTES;
 import static io.crossdock.connectors.cache.StoreCluster.SHARD_COUNT;
@@ -485,5 +487,20 @@ class ShardStoreTest {
     }
     assertThat(cluster.queryFile(blob)).isZero();
     assertIsOneCopy(cluster.queryFile(createBlob("other-0")));
+  }
+
+  @Test
+  void featureFlagsEndWriteThroughAndReplication() throws Exception {
+    try (Closeable _ = FeatureFlag.WRITE_THROUGH.disableTemporarily();
+        Closeable _ = FeatureFlag.CACHE_REPLICATION.disableTemporarily()) {
+      cluster.startNodes(4);
+      assertThat(nodes.getFirst().store().startWriteThrough(blob, 1, IoClass.BATCH)).isNull();
+      cluster.queryFile(blob);
+      cluster.queryFile(blob);
+      waitForCopies(1);
+      // The reconciler would copy the sections within its next round of one second.
+      Thread.sleep(3000);
+      assertThat(cluster.measureStores()).isLessThan(FILE_BYTES * 3L / 2);
+    }
   }
 }

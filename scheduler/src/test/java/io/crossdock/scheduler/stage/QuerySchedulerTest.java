@@ -1,5 +1,11 @@
 package io.crossdock.scheduler.stage;
 
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.concurrent.CountDownLatch;
+import io.crossdock.storage.FeatureFlag;
+import java.io.IOException;
+import java.io.Closeable;
 import static io.crossdock.scheduler.stage.ScriptedCluster.createFiles;
 import static io.crossdock.scheduler.stage.ScriptedCluster.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -437,5 +443,41 @@ final class QuerySchedulerTest {
       answering.forEach(worker -> cluster.sendReport(worker, new WorkerMessage.ProbeReply()));
     }
     return hedges;
+  }
+
+  @Test
+  void largeShuffleHasRangeHoldersUnlessTheFlagIsDisabled() throws IOException {
+    Stage[] stages = {
+      new Stage(0, createScan(0), List.of(), 64, false),
+      new Stage(1, new PlanNode.ExchangeRead(0, List.of(), false), List.of(), 1, false),
+      createGather(2)
+    };
+    try (Closeable _ = FeatureFlag.RANGE_COPIES.disableTemporarily()) {
+      cluster.submitQuery("disabled", FILES, stages);
+      assertThat(cluster.takeTasks()).isNotEmpty();
+      assertThat(cluster.stageIdsWithRangeHolders).isEmpty();
+    }
+    cluster.submitQuery("enabled", FILES, stages);
+    assertThat(cluster.takeTasks()).isNotEmpty();
+    assertThat(cluster.stageIdsWithRangeHolders).containsExactly(0);
+  }
+
+  @Test
+  void summaryDoesNotWaitForAnEndlessQueueOfEvents() throws InterruptedException {
+    JobMailbox job = (JobMailbox) cluster.submitQuery("query", FILES, SCAN, createGather(1));
+    CountDownLatch isBusy = new CountDownLatch(1);
+    Consumer<JobCoordinator> endlessEvent =
+        new Consumer<>() {
+          @Override
+          public void accept(JobCoordinator coordinator) {
+            isBusy.countDown();
+            job.enqueueEvent(this);
+          }
+        };
+    Thread.ofPlatform().daemon().start(() -> job.runEvent(endlessEvent));
+    isBusy.await();
+    assertThat(CompletableFuture.supplyAsync(job::getCounters)).succeedsWithin(Duration.ofSeconds(30));
+    job.release();
+    assertThat(job.getCompletion()).isCompletedExceptionally();
   }
 }

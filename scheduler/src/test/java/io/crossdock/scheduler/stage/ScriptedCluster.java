@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.Replication;
@@ -77,6 +79,7 @@ final class ScriptedCluster {
   long eventLoopMessageCount;
 
   final Map<Integer, Replication> replicationsByStageId = new HashMap<>();
+  final Set<Integer> stageIdsWithRangeHolders = new HashSet<>();
 
   private final List<StartedTask> startedTasks = new ArrayList<>();
 
@@ -93,6 +96,7 @@ final class ScriptedCluster {
               if (message instanceof EncodedMessage encoded
                   && encoded.message() instanceof MasterMessage.StartStage start) {
                 replicationsByStageId.put(start.stage().id(), start.replication());
+                stageIdsWithRangeHolders.addAll(start.rangeHolders().keySet());
               }
               if (message instanceof MasterMessage.StartTasks start) {
                 for (TaskAssignment task : start.tasks()) {

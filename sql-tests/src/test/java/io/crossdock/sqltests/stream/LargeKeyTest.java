@@ -1,5 +1,10 @@
 package io.crossdock.sqltests.stream;
 
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.storage.FeatureFlag;
+import java.nio.file.Files;
+import java.io.Closeable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -317,5 +322,45 @@ class LargeKeyTest {
               QueryException.class,
               e -> assertThat(e.getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
     }
+  }
+
+  @Test
+  void featureFlagsSelectTheGeneralPlans(@TempDir Path directory) throws IOException {
+    checkGeneralPlan(
+        FeatureFlag.SPLIT_EXTREMES,
+        "SELECT k, min(ts), max(d), count(*) FROM " + RECENT + " a GROUP BY k",
+        directory.resolve("extremes"));
+    checkGeneralPlan(
+        FeatureFlag.SESSION_MERGING,
+        "SELECT window_end, count(*) FROM TABLE(SESSION(TABLE x, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY 1",
+        directory.resolve("sessions"));
+  }
+
+  private static void checkGeneralPlan(FeatureFlag flag, String sql, Path directory)
+      throws IOException {
+    try (SimulatedJob job = new SimulatedJob(Files.createDirectory(directory), new Random(0))) {
+      SimulatedOutput rewritten = job.createOutput("rewritten", sql, SimulatedJob.VIEW);
+      SimulatedOutput general;
+      try (Closeable _ = flag.disableTemporarily()) {
+        general = job.createOutput("general", sql, SimulatedJob.VIEW);
+      }
+      assertThat(listFunctions(general)).isNotEqualTo(listFunctions(rewritten));
+      for (long step = 0; step < 4; step++) {
+        long micros = SimulatedJob.START_MICROS + step * step * 1_000_000;
+        job.commitStep(
+            Map.of("x", List.of(TestRows.createRow(micros, 1L, "s", step % 2, (double) -step))),
+            new SimulatedOutput.StepTime(micros, SimulatedJob.START_MICROS));
+        IncrementalViewTest.assertSameRows(general.readRows(), job.runQuery(sql), "step " + step);
+      }
+    }
+  }
+
+  private static List<String> listFunctions(SimulatedOutput output) {
+    return output.getPlan().stages().stream()
+        .flatMap(stage ->
+            stage.head() instanceof StageHead.Keyed(_, KeyedFunction function)
+                ? Stream.of(function.getClass().getSimpleName())
+                : Stream.empty())
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.sql.api;
 
+import io.crossdock.storage.Counter;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.sql.ParsedQuery;
@@ -19,6 +20,7 @@ import java.util.Optional;
 public final class AnalysisCache {
   static final int MAX_SQL_LENGTH = 2000;
   private static final int MAX_ENTRY_COUNT = 16;
+  private static final Counter HIT_COUNT = Counter.forName("analysis_cache_hit_count");
 
   private record Entry(AnalyzedQuery query, Map<QualifiedName, Relation> inputs) {}
 
@@ -37,6 +39,7 @@ public final class AnalysisCache {
         && cached.get().inputs().entrySet().stream()
             .allMatch(input ->
                 resolver.findRelation(input.getKey()).equals(Optional.of(input.getValue())))) {
+      HIT_COUNT.add(1);
       return cached.get().query();
     }
     AnalyzedQuery query = analyzer.analyzeQuery(new ParsedQuery(sql));

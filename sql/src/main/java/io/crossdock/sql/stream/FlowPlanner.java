@@ -96,7 +96,7 @@ final class FlowPlanner {
     TimeBound bound = flow.createBound(flow.selectFirstDelay(flow.columns()), List.of());
     if (bound == null) {
       throw QueryException.createUnsupported(
-          "an aggregation, outer join or other operator that revises its rows in a sink, which only appends; use a materialized view, or set allowed_lateness and select the window or event time that makes a row final");
+          "an aggregation, outer join or other operator that revises its rows in a sink, which only appends; use a materialized view. A row can be appended only if allowed_lateness is set and a selected column, a window or event time, makes it final; lag, lead and other window functions have no such column");
     }
     KeyedFunction function =
         new KeyedFunction.TimeFilter(

@@ -1,0 +1,102 @@
+package io.crossdock.master;
+
+import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.session.Session;
+import io.crossdock.storage.Counter;
+import io.crossdock.storage.FeatureFlag;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A disabled feature is not used, and the result is the same. Other flags have their features' tests. */
+@Timeout(300)
+final class FeatureFlagTest {
+  @TempDir static Path directory;
+  private static InProcessCluster cluster;
+  private static Session session;
+
+  @BeforeAll
+  static void createTables() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 2);
+    session = cluster.openSession("master-1");
+    runSql(
+        session,
+        """
+        CREATE TABLE events AS SELECT i AS id, i % 31 AS dock_id FROM generate_series(1, 600000) t(i);
+        CREATE TABLE docks AS SELECT i AS dock_id, i % 4 AS lane FROM generate_series(0, 20000) t(i)
+        """);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    session.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ANALYSIS_REUSE | analysis_cache_hit_count | SELECT lane FROM docks WHERE dock_id = 7
+          AGGREGATE_REUSE | aggregate_cache_hit_count | SELECT dock_id, sum(id) FROM events GROUP BY 1 ORDER BY 1
+          HASH_TABLE_CACHE | hash_table_cache_hit_count | SELECT max(id + lane) FROM events JOIN docks USING (dock_id)
+          """)
+  void disabledCacheHasNoHits(FeatureFlag flag, String counterName, String sql) throws IOException {
+    List<String> expectedRows = runSql(session, sql);
+    waitUntil(() -> countHits(counterName, sql, expectedRows) > 0);
+    try (Closeable _ = flag.disableTemporarily()) {
+      assertThat(countHits(counterName, sql, expectedRows)).isZero();
+    }
+  }
+
+  private static long countHits(String counterName, String sql, List<String> expectedRows) {
+    long initialCount = Counter.readValues().getOrDefault(counterName, 0L);
+    assertThat(runSql(session, sql)).isEqualTo(expectedRows);
+    return Counter.readValues().getOrDefault(counterName, 0L) - initialCount;
+  }
+
+  @Test
+  void disabledRowGroupSelectionLeavesTheSplitsOfALookup() throws IOException {
+    String sql = "SELECT dock_id FROM events WHERE id = 7";
+    runSql(session, "SET size_estimate_factor = 100; SET disabled_rewrites = 'key_indexes, sorted_copies'");
+    try {
+      waitUntil(() -> readJobCounter("task_count", sql, "7") == 1);
+      try (Closeable _ = FeatureFlag.ROW_GROUP_SELECTION.disableTemporarily()) {
+        assertThat(readJobCounter("task_count", sql, "7")).isGreaterThan(1);
+      }
+    } finally {
+      runSql(session, "RESET ALL");
+    }
+  }
+
+  @Test
+  void disabledTopNPruningScansEveryRow() throws IOException {
+    String sql = "SELECT id FROM events ORDER BY id DESC LIMIT 1";
+    assertThat(readJobCounter("input_rows", sql, "600000")).isLessThan(600_000);
+    try (Closeable _ = FeatureFlag.TOP_N_PRUNING.disableTemporarily()) {
+      assertThat(readJobCounter("input_rows", sql, "600000")).isGreaterThanOrEqualTo(600_000);
+    }
+  }
+
+  private static long readJobCounter(String columnName, String sql, String expectedRow) {
+    assertThat(runSql(session, sql)).containsExactly(expectedRow);
+    return Long.parseLong(
+        runSql(
+                session,
+                "SELECT %s FROM system.jobs WHERE sql = '%s' ORDER BY submitted_at DESC LIMIT 1"
+                    .formatted(columnName, sql))
+            .getFirst());
+  }
+}
