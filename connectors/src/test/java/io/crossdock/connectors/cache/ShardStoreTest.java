@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -150,6 +151,35 @@ class ShardStoreTest {
                 Arrays.copyOfRange(cluster.contents, (int) read.offset(), (int) read.getEnd()));
       }
     }
+  }
+
+  /** Each is the first replica of one section, and both sections have the page at the boundary. */
+  @Test
+  void replicasThatFetchForEachOtherDoNotWaitForEachOther() throws IOException {
+    cluster.startNodes(2);
+    for (int i = 0; i < 4; i++) {
+      listSections(createBlob("table-" + i)).stream()
+          .limit(6)
+          .map(section -> cluster.scanSection(cluster.listReplicas(section).getLast(), section))
+          .toList()
+          .forEach(scan -> assertThat(scan).succeedsWithin(10, TimeUnit.SECONDS));
+    }
+  }
+
+  @Test
+  void keepsASectionWhoseReadPagesExceedItsHeader() throws IOException {
+    cluster.startNodes(1);
+    Section section = Section.ofRowGroups(blob, 0, FILE_BYTES, 0);
+    List<RangeRead> reads =
+        IntStream.range(0, 800).mapToObj(i -> new RangeRead(i * 10_000L, 1, new byte[1])).toList();
+    nodes.getFirst().store().readRanges(section, reads, IoClass.QUERY, "job").join();
+    cluster.readRange(nodes.getFirst(), section, 9_000_000, 1).join();
+    cluster.close();
+
+    cluster.startNodes(1);
+    long storeBytes = cluster.storeBytes.get();
+    nodes.getFirst().store().readRanges(section, reads, IoClass.QUERY, "job").join();
+    assertThat(cluster.storeBytes).hasValue(storeBytes);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ final class MockSchemaRegistry implements AutoCloseable {
   private final Map<String, String> bodiesByPath =
       new ConcurrentHashMap<>(Map.of("/subjects", "[\"events-value\"]"));
   private final Map<String, CompletableFuture<Void>> denialsByPath = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Void>> requestsByPath = new ConcurrentHashMap<>();
   private volatile @Nullable Fault fault;
   private int lastSchemaId;
 
@@ -56,7 +58,10 @@ final class MockSchemaRegistry implements AutoCloseable {
       body.put("schemaType", type);
     }
     for (String path :
-        List.of("/schemas/ids/" + ++lastSchemaId, "/subjects/" + subject + "/versions/1")) {
+        List.of(
+            "/schemas/ids/" + ++lastSchemaId,
+            "/subjects/" + subject + "/versions/1",
+            "/subjects/" + subject + "/versions/latest")) {
       bodiesByPath.put(path, JsonMapper.shared().writeValueAsString(body));
     }
     return lastSchemaId;
@@ -73,6 +78,12 @@ final class MockSchemaRegistry implements AutoCloseable {
     CompletableFuture<Void> denial = new CompletableFuture<>();
     denialsByPath.put("/schemas/ids/" + schemaId, denial);
     return denial;
+  }
+
+  /** Completes at the next request for the schema. */
+  CompletableFuture<Void> watchRequest(int schemaId) {
+    return requestsByPath.computeIfAbsent(
+        "/schemas/ids/" + schemaId, _ -> new CompletableFuture<>());
   }
 
   void setFault(@Nullable Fault newFault) {
@@ -96,9 +107,9 @@ final class MockSchemaRegistry implements AutoCloseable {
     Fault current = fault;
     CompletableFuture<Void> denial = denialsByPath.remove(exchange.getRequestURI().getPath());
     String body = denial == null ? bodiesByPath.get(exchange.getRequestURI().getPath()) : null;
-    if (denial != null) {
-      denial.complete(null);
-    }
+    Stream.of(denial, requestsByPath.remove(exchange.getRequestURI().getPath()))
+        .filter(Objects::nonNull)
+        .forEach(future -> future.complete(null));
     String expectedAuthorization =
         "Basic " + Base64.getEncoder().encodeToString("reader:p:ss".getBytes(UTF_8));
     if (current != null) {

@@ -7,6 +7,7 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,6 +30,12 @@ public interface RunningJob {
 
   /** Completes when the job first has no task to run until its client reads more of the result. */
   CompletableFuture<?> getFirstClientWait();
+
+  /**
+   * Completes with the id of a stage once it has output more rows than {@code rowLimits} has for
+   * that id. It can remain incomplete when the job ends, and a later call replaces it.
+   */
+  CompletableFuture<Integer> watchOutputSizes(Map<Integer, Long> rowLimits);
 
   /** Makes the next request return other holders of a result segment, or a recomputed one. */
   void reportOutputLost(SegmentId segment);

@@ -75,7 +75,7 @@ final class StateRewrites {
         continue;
       }
       long byteCount = scanBytes.applyAsLong(output);
-      if (byteCount <= MAX_CHECKPOINT_SCAN_BYTES && !needsLargeRewrite(snapshot, output)) {
+      if (!isLarge(snapshot, output, byteCount)) {
         continue;
       }
       // Without a scan, the rewrite changes no row.
@@ -101,6 +101,10 @@ final class StateRewrites {
   /** Returns true if a rewriting reader receives the changes of a rewriting view. */
   static boolean connectsRewrites(MetadataSnapshot snapshot) {
     return ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5;
+  }
+
+  static boolean isLarge(MetadataSnapshot snapshot, StreamOutput output, long scanBytes) {
+    return scanBytes > MAX_CHECKPOINT_SCAN_BYTES || needsLargeRewrite(snapshot, output);
   }
 
   /** Returns those of {@code outputs} that read {@code view}, at any depth. */

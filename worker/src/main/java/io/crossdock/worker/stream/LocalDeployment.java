@@ -61,10 +61,9 @@ final class LocalDeployment {
   private volatile boolean isAttached;
 
   /** Creates the tasks, without starting them. */
-  LocalDeployment(
-      DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget, boolean isAttached) {
+  LocalDeployment(DeployedJob job, StreamCommand.Deploy deploy, StateBudget budget) {
     this.job = job;
-    this.isAttached = isAttached;
+    isAttached = deploy.isAttached();
     this.deploy = deploy;
     worker = job.getWorker();
     graph = new JobGraph(deploy);

@@ -12,6 +12,7 @@ import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.SinkFilter;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
+import io.crossdock.metastore.stream.SourceSchemas;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
@@ -76,7 +77,15 @@ final class StartOffsetValidator {
    */
   void startOutput(List<SourceInput> inputs) {
     for (SourceInput input : inputs) {
-      StreamCatalog.putStartOffsets(transaction, input, readStartOffsets(input));
+      SourceOffsets start = readStartOffsets(input);
+      StreamCatalog.putStartOffsets(
+          transaction,
+          input,
+          new SourceOffsets(
+              start.topicId(),
+              start.positions(),
+              SourceSchemas.listFingerprints(
+                  transaction.getSnapshot(), input.sourceId(), start.topicId())));
     }
   }
 
@@ -215,6 +224,7 @@ final class StartOffsetValidator {
       checkOtherSinks(listOverlappingSinks(writer).stream(), _ -> true, input, start, target);
     }
     if (!allowsDuplicates) {
+      checkOwnRanges(droppedSinks, predecessor, input);
       checkMergedSinks(
           (sinksOfCluster.isEmpty() ? droppedSinks : sinksOfCluster).stream(),
           predecessor.getFilter(),
@@ -386,8 +396,43 @@ final class StartOffsetValidator {
             ownRanges.contains(range)
                 || range.findInput(writer.inputs()).isEmpty()
                 || ownRanges.stream().noneMatch(range::isSiblingOf))
+        .filter(range ->
+            ownRanges.contains(range)
+                || ownRanges.stream()
+                    .noneMatch(
+                        own -> awaitsSuccessor(own) && own.sinkName().equals(range.sinkName())))
         .sorted(Comparator.comparing(range -> !ownRanges.contains(range)))
         .toList();
+  }
+
+  private static boolean awaitsSuccessor(DroppedSink range) {
+    return range.isOfKafkaSink() && range.isResumable() && !range.isSuperseded();
+  }
+
+  /**
+   * Throws 55000 if {@code input} would continue the range of another source, although one of its
+   * own ended at other offsets.
+   */
+  private static void checkOwnRanges(
+      List<DroppedSink> droppedSinks, DroppedSink predecessor, SourceInput input) {
+    if (predecessor.findInput(List.of(input)).isPresent()) {
+      return;
+    }
+    for (DroppedSink own : droppedSinks) {
+      if (awaitsSuccessor(own)
+          && own.findInput(List.of(input)).isPresent()
+          && (own.offsets().isPast(predecessor.offsets())
+              || predecessor.offsets().isPast(own.offsets()))) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "startup_mode 'resume' is ambiguous, because sink \"%s\" read source %s up to other offsets than those of sink \"%s\"; use the name of the former to continue it, or WITH (%s = true) to accept missing or repeated events"
+                .formatted(
+                    own.sinkName(),
+                    input.definition().name(),
+                    predecessor.sinkName(),
+                    StreamOptions.ALLOW_DUPLICATES));
+      }
+    }
   }
 
   /** The records are kept, because a later generation of a table can have their rows again. */
