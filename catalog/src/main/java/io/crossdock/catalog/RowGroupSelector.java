@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import io.crossdock.storage.Counter;
 import io.crossdock.storage.FeatureFlag;
 import static java.util.Objects.requireNonNull;
 
@@ -40,6 +41,7 @@ public final class RowGroupSelector {
   private static final int MAX_FILE_COUNT = 8;
   private static final int MIN_USE_COUNT = 20;
   private static final int BYTES_PER_ROW_GROUP = 400;
+  private static final Counter SKIPPED_COUNT = Counter.forName("lookup_skipped_split_count");
 
   private record Key(String path, TableColumn column) {}
 
@@ -83,6 +85,7 @@ public final class RowGroupSelector {
         selected.add(split);
       }
     }
+    SKIPPED_COUNT.add(input.countSplits() - selected.size());
     return ScanInput.ofSplits(selected);
   }
 

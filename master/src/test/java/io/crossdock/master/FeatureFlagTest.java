@@ -1,5 +1,10 @@
 package io.crossdock.master;
 
+import io.crossdock.execution.sort.TopNOperator;
+import io.crossdock.vector.DataType;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Column;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +41,7 @@ final class FeatureFlagTest {
         CREATE TABLE events AS SELECT i AS id, i % 31 AS dock_id FROM generate_series(1, 600000) t(i);
         CREATE TABLE docks AS SELECT i AS dock_id, i % 4 AS lane FROM generate_series(0, 20000) t(i)
         """);
+    runSql(session, "CALL system.rewrite_data_files('events', true)");
   }
 
   @AfterAll
@@ -51,6 +57,7 @@ final class FeatureFlagTest {
           """
           ANALYSIS_REUSE | analysis_cache_hit_count | SELECT lane FROM docks WHERE dock_id = 7
           AGGREGATE_REUSE | aggregate_cache_hit_count | SELECT dock_id, sum(id) FROM events GROUP BY 1 ORDER BY 1
+          ROW_GROUP_SELECTION | lookup_skipped_split_count | SELECT dock_id FROM events WHERE id IN (7, 300000) ORDER BY 1
           HASH_TABLE_CACHE | hash_table_cache_hit_count | SELECT max(id + lane) FROM events JOIN docks USING (dock_id)
           """)
   void disabledCacheHasNoHits(FeatureFlag flag, String counterName, String sql) throws IOException {
@@ -68,35 +75,16 @@ final class FeatureFlagTest {
   }
 
   @Test
-  void disabledRowGroupSelectionLeavesTheSplitsOfALookup() throws IOException {
-    String sql = "SELECT dock_id FROM events WHERE id = 7";
-    runSql(session, "SET size_estimate_factor = 100; SET disabled_rewrites = 'key_indexes, sorted_copies'");
-    try {
-      waitUntil(() -> readJobCounter("task_count", sql, "7") == 1);
-      try (Closeable _ = FeatureFlag.ROW_GROUP_SELECTION.disableTemporarily()) {
-        assertThat(readJobCounter("task_count", sql, "7")).isGreaterThan(1);
-      }
-    } finally {
-      runSql(session, "RESET ALL");
-    }
-  }
-
-  @Test
-  void disabledTopNPruningScansEveryRow() throws IOException {
-    String sql = "SELECT id FROM events ORDER BY id DESC LIMIT 1";
-    assertThat(readJobCounter("input_rows", sql, "600000")).isLessThan(600_000);
+  void disabledTopNPruningGivesTheScanNoBound() throws IOException {
+    Column id = new Column(1, "id", DataType.BIGINT);
+    PlanNode.TopN node =
+        new PlanNode.TopN(
+            new PlanNode.Values(List.of(id), List.of()), List.of(SortKey.ofAscending(id)), 1);
+    assertThat(TopNOperator.tryCreateBound(node)).isNotNull();
     try (Closeable _ = FeatureFlag.TOP_N_PRUNING.disableTemporarily()) {
-      assertThat(readJobCounter("input_rows", sql, "600000")).isGreaterThanOrEqualTo(600_000);
+      assertThat(TopNOperator.tryCreateBound(node)).isNull();
+      assertThat(runSql(session, "SELECT id FROM events ORDER BY id DESC LIMIT 1"))
+          .containsExactly("600000");
     }
-  }
-
-  private static long readJobCounter(String columnName, String sql, String expectedRow) {
-    assertThat(runSql(session, sql)).containsExactly(expectedRow);
-    return Long.parseLong(
-        runSql(
-                session,
-                "SELECT %s FROM system.jobs WHERE sql = '%s' ORDER BY submitted_at DESC LIMIT 1"
-                    .formatted(columnName, sql))
-            .getFirst());
   }
 }

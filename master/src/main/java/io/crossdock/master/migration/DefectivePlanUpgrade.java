@@ -1,5 +1,6 @@
 package io.crossdock.master.migration;
 
+import io.crossdock.sql.stream.Version5Defects;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.OutputReplanner;
 import io.crossdock.metadata.ClusterVersion;
@@ -108,6 +109,7 @@ final class DefectivePlanUpgrade {
                 ? CorrectedFunctions.findDefect(stored)
                     .or(() -> CorrectedFunctions.findLiteralDefect(output.streamSqlTexts()))
                 : Optional.empty())
+        .or(() -> Version5Defects.findDefect(stored, output.streamSqlTexts()))
         .or(() ->
             // The search path is not stored, so a query that plans with any path can be valid.
             errors.size() == searchPaths.size()

@@ -344,7 +344,6 @@ class LargeKeyTest {
       try (Closeable _ = flag.disableTemporarily()) {
         general = job.createOutput("general", sql, SimulatedJob.VIEW);
       }
-      assertThat(listFunctions(general)).isNotEqualTo(listFunctions(rewritten));
       for (long step = 0; step < 4; step++) {
         long micros = SimulatedJob.START_MICROS + step * step * 1_000_000;
         job.commitStep(
@@ -352,15 +351,7 @@ class LargeKeyTest {
             new SimulatedOutput.StepTime(micros, SimulatedJob.START_MICROS));
         IncrementalViewTest.assertSameRows(general.readRows(), job.runQuery(sql), "step " + step);
       }
+      assertThat(general.countStoredRows()).isNotEqualTo(rewritten.countStoredRows());
     }
-  }
-
-  private static List<String> listFunctions(SimulatedOutput output) {
-    return output.getPlan().stages().stream()
-        .flatMap(stage ->
-            stage.head() instanceof StageHead.Keyed(_, KeyedFunction function)
-                ? Stream.of(function.getClass().getSimpleName())
-                : Stream.empty())
-        .toList();
   }
 }

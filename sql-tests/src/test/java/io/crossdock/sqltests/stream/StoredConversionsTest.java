@@ -1,5 +1,6 @@
 package io.crossdock.sqltests.stream;
 
+import io.crossdock.sql.stream.Version5Defects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.stream.StreamPlan;
@@ -128,5 +129,31 @@ class StoredConversionsTest {
                         new DataType.Field("width", DataType.INTEGER),
                         new DataType.Field("height", DataType.INTEGER))))));
     return catalog.planOutput("v", "SELECT " + selectItems + " FROM scans", SimulatedJob.VIEW);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          element_at(rates, -1); element_at(rates, 1); element_at
+          to_timestamp(max(rate::float8)); to_timestamp(max(rate)); to_timestamp
+          to_timestamp(sum(rate::float8)); to_timestamp(sqrt(rate::float8)); to_timestamp
+          """)
+  void findsTheCallsThatVersion5ComputedDifferently(
+      String items, String unaffectedItems, String expectedCause) {
+    assertThat(Version5Defects.findDefect(planItems(items), Stream.of()).orElse(""))
+        .contains(expectedCause);
+    assertThat(Version5Defects.findDefect(planItems(unaffectedItems), Stream.of())).isEmpty();
+  }
+
+  @Test
+  void findsAJoinWordThatWasAnAlias() {
+    StreamPlan plan = planItems("rate");
+    assertThat(Version5Defects.findDefect(plan, Stream.of("TABLE a", "FROM a Anti\n JOIN b"))).isPresent();
+    assertThat(Version5Defects.findDefect(plan, Stream.of("FROM a asof LEFT JOIN b"))).isPresent();
+    assertThat(Version5Defects.findDefect(plan, Stream.of("FROM a AS  anti JOIN semi JOIN c, anti JOIN d")))
+        .isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.sql.stream;
 
+import io.crossdock.execution.function.array.ArrayDimensions;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Sets;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -60,6 +61,7 @@ final class PlanConversions {
   private final Set<Integer> elementScales = new HashSet<>();
 
   private boolean movesRowFields;
+  private boolean losesDimensions;
 
   PlanConversions(StreamPlan plan) {
     plan.stages().stream()
@@ -102,6 +104,11 @@ final class PlanConversions {
       return Optional.of("gives a literal in an array the scale of a column, such as 1.00 for 1");
     }
     return Optional.empty();
+  }
+
+  /** Returns true if a cast makes elements of the inner arrays of a matrix. */
+  boolean losesDimensions() {
+    return losesDimensions;
   }
 
   /** Returns true if this plan has a number of {@code other} only with fewer fraction digits. */
@@ -199,6 +206,7 @@ final class PlanConversions {
           items.forEach(item -> addValue(operand.type(), item, NO_CONTEXT));
       case Expression.Cast(Expression operand, DataType type) -> {
         movesRowFields |= TypeCoercion.findMovedField(operand.type(), type) != null;
+        losesDimensions |= ArrayDimensions.losesDimensions(operand.type(), type);
         if (context.equals("array") && roundsValue(operand.type(), type)) {
           elementScales.add(type.scale());
         }
