@@ -92,14 +92,26 @@ final class JsonValueConverter {
   }
 
   private void appendText(byte[] data, int length, FlatVector output) {
-    boolean isIsoDate = length > 7 && data[4] == '-' && data[7] == '-' && data[0] > '0';
-    if (!isIsoDate && DateFormat.isDateType(output.getType())) {
-      byte[] date =
-          normalizeDate(new String(data, 0, length, StandardCharsets.UTF_8).strip())
-              .getBytes(StandardCharsets.UTF_8);
-      appendLiteral(date, date.length, output);
-    } else {
+    if (!DateFormat.isDateType(output.getType())) {
       appendLiteral(data, length, output);
+      return;
+    }
+    boolean isIsoDate = length > 7 && data[4] == '-' && data[7] == '-' && data[0] > '0';
+    byte[] date =
+        isIsoDate
+            ? data
+            : normalizeDate(new String(data, 0, length, StandardCharsets.UTF_8).strip())
+                .getBytes(StandardCharsets.UTF_8);
+    try {
+      appendLiteral(date, isIsoDate ? length : date.length, output);
+    } catch (QueryException error) {
+      // The parser has seen the normalized text, and TIMESTAMPTZ for TIMESTAMP.
+      throw error.getSqlState() == SqlState.INVALID_DATETIME_FORMAT
+          ? ValueText.createSyntaxError(
+              error.getSqlState(),
+              output.getType(),
+              new String(data, 0, length, StandardCharsets.UTF_8))
+          : error;
     }
   }
 

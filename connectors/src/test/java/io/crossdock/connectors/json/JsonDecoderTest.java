@@ -68,6 +68,7 @@ class JsonDecoderTest {
           {"charge":9999.995}                                 | column "charge": numeric field overflow: the value does not fit type numeric(6,2)
           {"event_time":1700000000}                           | column "event_time": a JSON number cannot be converted to type timestamp
           {"event_time":"2026-02-30 10:00:00"}                | column "event_time": date/time field value out of range: "2026-02-30 10:00:00"
+          {"event_time":"15.03.2026 1h"}                      | column "event_time": invalid input syntax for type timestamp: "15.03.2026 1h"
           {"hub":1,}                                          | invalid JSON at byte 9: expected '"'
           {"hub":1} x                                         | invalid JSON at byte 10: expected the end of input
           [1]                                                 | invalid JSON at byte 0: expected '{'

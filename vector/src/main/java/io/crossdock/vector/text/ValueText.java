@@ -198,7 +198,7 @@ public final class ValueText {
     return createSyntaxError(SqlState.INVALID_TEXT_REPRESENTATION, type, text);
   }
 
-  static QueryException createSyntaxError(SqlState state, DataType type, String text) {
+  public static QueryException createSyntaxError(SqlState state, DataType type, String text) {
     String typeName = type.isNested() ? type.toString() : type.kind().getSqlName();
     return new QueryException(
         state,
