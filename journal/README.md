@@ -64,6 +64,9 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Memory limits of a statement](memory-limits.md)
 - [Stalled tasks](stalled-tasks.md)
 - [Workers that lack CPU](slow-workers.md)
+- [Splits that queries and workers share](shared-split-blocks.md)
+- [A timed simulation of the scheduler](timed-simulation.md)
+- [Replicas claim work](claims.md)
 - [Skewed joins](skewed-joins.md)
 
 ## Network, disks and caches
@@ -138,6 +141,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 
 - [Reading JSON from Kafka](json-and-kafka.md)
 - [Stream checkpoints](stream-checkpoints.md)
+- [Outputs that start, fail and lag alone](independent-outputs.md)
+- [Checkpoints that commit without the blob store](staged-checkpoints.md)
 - [Any query as a view](incremental-views.md)
 - [Upsert sources, Debezium and schema registries](change-sources.md)
 - [An independent test of change sources, table views and packs](change-source-test.md)

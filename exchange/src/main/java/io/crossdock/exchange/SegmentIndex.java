@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The frames of a segment, ordered by partition and then by the order of writing. A segment ends
@@ -36,6 +37,16 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
       selected.partitions[i] = partitions[firstFrame + numbers[i]];
     }
     return selected;
+  }
+
+  /** Returns the frames of the ascending {@code selected} partitions. */
+  SegmentIndex selectPartitions(int[] selected) {
+    return selectFrames(
+        0,
+        Arrays.stream(selected)
+            .flatMap(partition ->
+                IntStream.range(findFirstFrame(partition), findFirstFrame(partition + 1)))
+            .toArray());
   }
 
   static int countSmaller(int[] sortedValues, int value) {

@@ -41,6 +41,7 @@ import io.crossdock.metastore.garbage.GarbageCollector;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.LeaseManager;
+import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
@@ -56,6 +57,7 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.derived.DerivedCatalog;
+import io.crossdock.scheduler.derived.ProjectionRow;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.scheduler.membership.DeletionBroadcaster;
@@ -173,6 +175,10 @@ public final class MasterServer implements AutoCloseable {
             () ->
                 new MasterGroup.MonitoringStatus(
                     httpPort, getLiveWorkerCount(), workers.getLostWorkers()));
+    StagingService staging =
+        new StagingService(
+            config, transport, log, masters.asStagingMasters(log.getReplicas()::getVoters));
+    blobStore.getStaging().setHolders(staging);
     admission.setMetadata(log::getLocalSnapshot);
     masters.setLocalGroupLoads(admission::getGroupLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
@@ -216,6 +222,7 @@ public final class MasterServer implements AutoCloseable {
     DeletionBroadcaster deletions = new DeletionBroadcaster(Ticker.systemTicker());
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);
+    collector.setStaging(staging);
 
     PlacementManager placement =
         new PlacementManager(log, Ticker.systemTicker(), scheduler::setPlacementMap);
@@ -232,7 +239,7 @@ public final class MasterServer implements AutoCloseable {
     workerWarmer = new WorkerWarmer(scheduler, recentQueries, context.ownership()::generateJobId);
     workers.addListener(workerWarmer);
     workers.addListener(admission);
-    StreamService streams = StreamManager.start(context);
+    StreamService streams = StreamManager.start(context, staging);
     SystemCatalog systemCatalog = new SystemCatalog(transport, masters::getPeerConnections);
     IoScheduler ioScheduler = new IoScheduler(2);
     SegmentClient segments = new SegmentClient(transport, blobStore, ioScheduler);
@@ -301,6 +308,9 @@ public final class MasterServer implements AutoCloseable {
         new SystemTable<>(
             "job_runs", DurableJobManager.RunRow.class, false, durableJobs::listRuns));
     systemCatalog.addTable(
+        new SystemTable<>(
+            "projections", ProjectionRow.class, true, derivedCatalog::listProjections));
+    systemCatalog.addTable(
         new SystemTable<>("stages", StageSummary.class, true, scheduler::listStages));
     systemCatalog.addTable(
         new SystemTable<>(
@@ -354,6 +364,7 @@ public final class MasterServer implements AutoCloseable {
             placement,
             compactor,
             collector,
+            staging,
             leases,
             workers,
             masters,
@@ -364,6 +375,7 @@ public final class MasterServer implements AutoCloseable {
     transport.registerHandler(WorkerMessage.class, this::handleWorkerMessage);
     transport.startAccepting();
     workers.start();
+    staging.start();
     warehouseClaim.start(
         "warehouse-claim",
         CLAIM_RETRY_DELAY,
@@ -381,6 +393,7 @@ public final class MasterServer implements AutoCloseable {
             collector.start(warehouse.getLease());
             clockQuorum.start();
             placement.start();
+            derivedCatalog.start();
             expirer.start();
             history.start();
             interruptedJobs.start();

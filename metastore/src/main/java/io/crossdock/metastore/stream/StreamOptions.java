@@ -32,6 +32,7 @@ public final class StreamOptions {
   public static final String ALLOWED_LATENESS = "allowed_lateness";
   public static final String UPDATE_MODE = "update_mode";
   public static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
+  public static final String CHECKPOINT_STORAGE = "checkpoint_storage";
   public static final String ALLOW_DUPLICATES = "allow_duplicates";
 
   private static final int DEFAULT_PARALLELISM = 8;
@@ -66,6 +67,7 @@ public final class StreamOptions {
                 StartupOptions.TIMESTAMP,
                 StartupOptions.GROUP_ID,
                 PARALLELISM,
+                CHECKPOINT_STORAGE,
                 CHECKPOINT_INTERVAL)));
     checkConnectionOptions("source", source);
     checkAlterableOptions(source);
@@ -114,6 +116,7 @@ public final class StreamOptions {
             Set.of(
                 PARALLELISM,
                 CHECKPOINT_INTERVAL,
+                CHECKPOINT_STORAGE,
                 EventFormat.NUMERIC_TIME_ZONE,
                 SourceEncoding.TOMBSTONE_ORDER,
                 SourceEncoding.DECIMAL_HANDLING_MODE,
@@ -153,6 +156,7 @@ public final class StreamOptions {
     var _ = EventFormat.parseOptions(source.options());
     var _ = SourceEncoding.parseOptions(source.options());
     getParallelism(source);
+    stagesCheckpoints(source);
     if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
       throw createInvalid(
           "%s '%s' is below the minimum of %d ms"
@@ -197,6 +201,17 @@ public final class StreamOptions {
 
   public static Duration getCheckpointInterval(SourceDefinition source) {
     return parseDuration(source.options(), CHECKPOINT_INTERVAL, DEFAULT_CHECKPOINT_INTERVAL);
+  }
+
+  /**
+   * Returns true if the files of checkpoints commit on the masters' disks, and are uploaded later.
+   * That keeps the blob store's latency and stalls out of the freshness. It is off by default,
+   * because each master receives every byte of the job, which has not been measured on a large
+   * cluster. Turn it on for a source on S3 that needs a freshness below 2 s, and writes a few MB/s
+   * at most. See journal/staged-checkpoints.md.
+   */
+  public static boolean stagesCheckpoints(SourceDefinition source) {
+    return parseSwitch(source.options(), CHECKPOINT_STORAGE, "blob_store", "masters");
   }
 
   /** Returns zero if an event counts however late it is. */

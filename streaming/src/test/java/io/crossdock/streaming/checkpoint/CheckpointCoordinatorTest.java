@@ -360,14 +360,16 @@ class CheckpointCoordinatorTest {
     while (nowMillis < endMillis) {
       log.update(transaction ->
           transaction.get(JobLease.KEYSPACE, JOB_ID).orElseThrow().advanceEpoch(transaction));
+      JobLease lease = log.readSnapshot().get(JobLease.KEYSPACE, JOB_ID).orElseThrow();
       CheckpointCoordinator coordinator =
           new CheckpointCoordinator(
-              log.readSnapshot().get(JobLease.KEYSPACE, JOB_ID).orElseThrow(),
+              lease,
               new SimulatedEnvironment(),
               createLimitedLog(),
               tables,
               Runnable::run,
-              history);
+              history,
+              CheckpointSimulation.createLedger(lease));
 
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
           && nowMillis < endMillis) {
