@@ -1,7 +1,5 @@
 package io.crossdock.catalog;
 
-import io.crossdock.storage.Counter;
-import io.crossdock.storage.FeatureFlag;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -21,6 +19,8 @@ import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.Counter;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.storage.FeatureFlag;
-import java.io.Closeable;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
@@ -10,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import io.crossdock.master.session.Session;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.FeatureFlag;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

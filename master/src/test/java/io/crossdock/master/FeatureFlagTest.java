@@ -1,17 +1,17 @@
 package io.crossdock.master;
 
-import io.crossdock.execution.sort.TopNOperator;
-import io.crossdock.vector.DataType;
-import io.crossdock.plan.SortKey;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.Column;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.execution.sort.TopNOperator;
 import io.crossdock.master.session.Session;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.DataType;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,7 +24,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A disabled feature is not used, and the result is the same. Other flags have their features' tests. */
+/**
+ * A disabled feature is not used, and the result is the same. Other flags have their features'
+ * tests.
+ */
 @Timeout(300)
 final class FeatureFlagTest {
   @TempDir static Path directory;

@@ -1,13 +1,13 @@
 package io.crossdock.storage;
 
-import com.google.common.annotations.VisibleForTesting;
-import java.util.concurrent.CopyOnWriteArraySet;
-import java.io.Closeable;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.annotations.VisibleForTesting;
+import java.io.Closeable;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 
 /**
  * A cache, a kind of derived data or a rewrite. All are enabled by default. For benchmarks only,

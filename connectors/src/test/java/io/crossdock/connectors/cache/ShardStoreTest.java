@@ -1,7 +1,5 @@
 package io.crossdock.connectors.cache;
 
-import io.crossdock.storage.FeatureFlag;
-import java.io.Closeable;
 import static io.crossdock.connectors.cache.StoreCluster.CAPACITY_BYTES;
 import static io.crossdock.connectors.cache.StoreCluster.FILE_BYTES;
 import static io.crossdock.connectors.cache.StoreCluster.SHARD_COUNT;
@@ -18,8 +16,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.connectors.cache.StoreCluster.Node;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package io.crossdock.master.migration;
 
-import io.crossdock.sql.stream.Version5Defects;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.OutputReplanner;
 import io.crossdock.metadata.ClusterVersion;
@@ -18,6 +17,7 @@ import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.stream.CorrectedFunctions;
 import io.crossdock.sql.stream.PlanDefects;
+import io.crossdock.sql.stream.Version5Defects;
 import io.crossdock.streaming.migration.OutdatedColumns;
 import io.crossdock.streaming.migration.OutputUpgrade;
 import io.crossdock.vector.QueryException;

@@ -1,11 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.time.Duration;
-import java.util.function.Consumer;
-import java.util.concurrent.CountDownLatch;
-import io.crossdock.storage.FeatureFlag;
-import java.io.IOException;
-import java.io.Closeable;
 import static io.crossdock.scheduler.stage.ScriptedCluster.createFiles;
 import static io.crossdock.scheduler.stage.ScriptedCluster.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,12 +16,18 @@ import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.ScriptedCluster.StartedTask;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.SqlState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -476,7 +476,8 @@ final class QuerySchedulerTest {
         };
     Thread.ofPlatform().daemon().start(() -> job.runEvent(endlessEvent));
     isBusy.await();
-    assertThat(CompletableFuture.supplyAsync(job::getCounters)).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(CompletableFuture.supplyAsync(job::getCounters))
+        .succeedsWithin(Duration.ofSeconds(30));
     job.release();
     assertThat(job.getCompletion()).isCompletedExceptionally();
   }

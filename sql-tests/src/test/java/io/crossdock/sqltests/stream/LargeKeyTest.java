@@ -1,18 +1,16 @@
 package io.crossdock.sqltests.stream;
 
-import io.crossdock.plan.stream.KeyedFunction;
-import io.crossdock.plan.stream.StageHead;
-import io.crossdock.storage.FeatureFlag;
-import java.nio.file.Files;
-import java.io.Closeable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.execution.testing.TestRows;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.crossdock.sqltests.stream;
 
-import io.crossdock.sql.stream.Version5Defects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.sql.stream.CorrectedFunctions;
 import io.crossdock.sql.stream.PlanDefects;
 import io.crossdock.sql.stream.StreamTarget;
+import io.crossdock.sql.stream.Version5Defects;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Optional;
@@ -166,9 +166,12 @@ class StoredConversionsTest {
   @Test
   void findsAJoinWordThatWasAnAlias() {
     StreamPlan plan = planItems("rate");
-    assertThat(Version5Defects.findDefect(plan, Stream.of("TABLE a", "FROM a Anti\n JOIN b"))).isPresent();
+    assertThat(Version5Defects.findDefect(plan, Stream.of("TABLE a", "FROM a Anti\n JOIN b")))
+        .isPresent();
     assertThat(Version5Defects.findDefect(plan, Stream.of("FROM a asof LEFT JOIN b"))).isPresent();
-    assertThat(Version5Defects.findDefect(plan, Stream.of("FROM a AS  anti JOIN semi JOIN c, anti JOIN d")))
+    assertThat(
+            Version5Defects.findDefect(
+                plan, Stream.of("FROM a AS  anti JOIN semi JOIN c, anti JOIN d")))
         .isEmpty();
   }
 }

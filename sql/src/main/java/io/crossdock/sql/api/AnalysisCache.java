@@ -1,6 +1,5 @@
 package io.crossdock.sql.api;
 
-import io.crossdock.storage.Counter;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.sql.ParsedQuery;
@@ -9,6 +8,7 @@ import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.validation.AnalyzedQuery;
 import io.crossdock.sql.validation.QueryAnalyzer;
+import io.crossdock.storage.Counter;
 import java.util.Map;
 import java.util.Optional;
 

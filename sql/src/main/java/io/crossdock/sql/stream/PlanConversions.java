@@ -1,8 +1,8 @@
 package io.crossdock.sql.stream;
 
-import io.crossdock.execution.function.array.ArrayDimensions;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Sets;
+import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
