@@ -16,8 +16,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.connectors.cache.StoreCluster.Node;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -515,5 +517,20 @@ class ShardStoreTest {
     }
     assertThat(cluster.queryFile(blob)).isZero();
     assertIsOneCopy(cluster.queryFile(createBlob("other-0")));
+  }
+
+  @Test
+  void featureFlagsEndWriteThroughAndReplication() throws Exception {
+    try (Closeable _ = FeatureFlag.WRITE_THROUGH.disableTemporarily();
+        Closeable _ = FeatureFlag.CACHE_REPLICATION.disableTemporarily()) {
+      cluster.startNodes(4);
+      assertThat(nodes.getFirst().store().startWriteThrough(blob, 1, IoClass.BATCH)).isNull();
+      cluster.queryFile(blob);
+      cluster.queryFile(blob);
+      waitForCopies(1);
+      // The reconciler would copy the sections within its next round of one second.
+      Thread.sleep(3000);
+      assertThat(cluster.measureStores()).isLessThan(FILE_BYTES * 3L / 2);
+    }
   }
 }

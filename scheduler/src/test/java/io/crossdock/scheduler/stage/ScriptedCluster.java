@@ -32,9 +32,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,7 @@ final class ScriptedCluster {
   long eventLoopMessageCount;
 
   final Map<Integer, Replication> replicationsByStageId = new HashMap<>();
+  final Set<Integer> stageIdsWithRangeHolders = new HashSet<>();
 
   private final List<StartedTask> startedTasks = new ArrayList<>();
 
@@ -93,6 +96,7 @@ final class ScriptedCluster {
               if (message instanceof EncodedMessage encoded
                   && encoded.message() instanceof MasterMessage.StartStage start) {
                 replicationsByStageId.put(start.stage().id(), start.replication());
+                stageIdsWithRangeHolders.addAll(start.rangeHolders().keySet());
               }
               if (message instanceof MasterMessage.StartTasks start) {
                 for (TaskAssignment task : start.tasks()) {
