@@ -29,12 +29,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Compares seeded random queries and scripts with PostgreSQL. The system properties {@code
- * differential.seed}, {@code .queries}, {@code .scripts} and {@code .threads} scale it up. On a
+ * differential.seed}, {@code .queries}, {@code .joins}, {@code .scripts} and {@code .threads} scale it up. On a
  * cluster of processes, {@code differential.kills=true} also kills and restarts workers meanwhile.
  */
 class RandomQueryDifferentialTest {
   private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
   private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 900);
+  private static final int JOIN_QUERY_COUNT = Integer.getInteger("differential.joins", 150);
   private static final int SCRIPT_COUNT = Integer.getInteger("differential.scripts", 200);
   private static final int THREAD_COUNT = Integer.getInteger("differential.threads", 2);
   private static final List<Integer> SIZE_FACTORS = List.of(1, 3_000, 1_000_000);
@@ -47,6 +48,10 @@ class RandomQueryDifferentialTest {
               "(?s)Window.*Read stage.*(Window|TopN \\d )",
               "key ranges of k\\)",
               "key ranges of k, k",
+              "has_equal_key",
+              "next_time",
+              "term_index",
+              "array_position",
               "(?s)Read stage (\\d+)\\b.*Read stage \\1\\b")
           .map(Pattern::compile)
           .toList();
@@ -107,7 +112,7 @@ class RandomQueryDifferentialTest {
     }
     System.out.printf(
         "Compared %d results and %d errors of %d random queries; %d differ; rewrites: %s%n",
-        comparedCount.get(), rejectedCount.get(), QUERY_COUNT, differences.size(), rewriteCounts);
+        comparedCount.get(), rejectedCount.get(), QUERY_COUNT + JOIN_QUERY_COUNT, differences.size(), rewriteCounts);
     System.out.println(scripts.formatCounts());
     assertThat(
             differences.stream()
@@ -115,7 +120,7 @@ class RandomQueryDifferentialTest {
                 .limit(200)
                 .collect(Collectors.joining("\n")))
         .isEmpty();
-    assertThat(comparedCount.get()).isGreaterThan(QUERY_COUNT * 8 / 10);
+    assertThat(comparedCount.get()).isGreaterThan((QUERY_COUNT + JOIN_QUERY_COUNT) * 8 / 10);
     assertThat(rewriteCounts).containsAll(REWRITE_PATTERNS);
     scripts.assertCoverage();
   }
@@ -160,11 +165,12 @@ class RandomQueryDifferentialTest {
   private void compareQueries(DatabasePair pair) throws SQLException {
     DatabasePair.executeSql(pair.postgres(), "SET statement_timeout = '1s'");
     for (long seed = nextSeed.getAndIncrement();
-        seed < FIRST_SEED + QUERY_COUNT;
+        seed < FIRST_SEED + QUERY_COUNT + JOIN_QUERY_COUNT;
         seed = nextSeed.getAndIncrement()) {
-      boolean targetsRewrites = seed / SIZE_FACTORS.size() % 3 == 2;
+      boolean targetsJoins = seed >= FIRST_SEED + QUERY_COUNT;
+      boolean targetsRewrites = targetsJoins || seed / SIZE_FACTORS.size() % 3 == 2;
       String sql =
-          (targetsRewrites
+          (targetsJoins ? new JoinFormGenerator(seed).createQuery() : targetsRewrites
                   ? new RewriteQueryGenerator(seed).createQuery()
                   : new QueryGenerator(seed).createQuery())
               + " LIMIT "

@@ -1,5 +1,6 @@
 package io.crossdock.sql.conversion;
 
+import io.crossdock.sql.decorrelation.NearestRows;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -62,26 +63,9 @@ final class AsOfJoin {
         List.of(new SortKey(rightTime, isAscending, false)),
         new WindowCall(
             nextTime, "lead", List.of(rightTime), null, false, LogicalNodes.DEFAULT_FRAME));
-    PlanNode ranges = builder.getNode();
-    joinConjuncts.add(new Comparison(operator, leftTime, rightTime));
-    Literal extreme = findExtreme(rightTime.type(), isAscending);
-    if (extreme != null) {
-      // The next condition implies this one, but a join indexes no inequality under OR.
-      Column end = context.copyColumn(rightTime);
-      ranges =
-          LogicalNodes.appendColumn(
-              ranges, end, new Expression.Coalesce(List.of(nextTime, extreme)));
-      joinConjuncts.add(
-          new Comparison(
-              isAscending ? ComparisonOperator.LESS_OR_EQUAL : ComparisonOperator.GREATER_OR_EQUAL,
-              leftTime,
-              end));
-    }
-    joinConjuncts.add(
-        new Expression.Or(
-            List.of(
-                new Expression.IsNull(nextTime),
-                new Expression.Not(new Comparison(operator, leftTime, nextTime)))));
+    PlanNode ranges =
+        NearestRows.addRange(
+            builder.getNode(), new Comparison(operator, leftTime, rightTime), nextTime, joinConjuncts, context.ids);
     return context.decorrelator.createJoin(type, left, ranges, joinConjuncts, null);
   }
 
@@ -112,32 +96,6 @@ final class AsOfJoin {
 
   private static boolean readsInput(Expression expression, PlanNode input) {
     return !Collections.disjoint(Expressions.findColumns(expression), input.getOutputColumns());
-  }
-
-  /** Returns a bound of all values of {@code type}, or null if there is none. */
-  private static @Nullable Literal findExtreme(DataType type, boolean isMaximum) {
-    return switch (type.kind()) {
-      case SMALLINT -> Literal.ofLong(type, isMaximum ? Short.MAX_VALUE : Short.MIN_VALUE);
-      case INTEGER, DATE -> Literal.ofLong(type, isMaximum ? Integer.MAX_VALUE : Integer.MIN_VALUE);
-      case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ ->
-          Literal.ofLong(type, isMaximum ? Long.MAX_VALUE : Long.MIN_VALUE);
-      case REAL, DOUBLE ->
-          new Literal(
-              type, new ScalarValue.DoubleValue(isMaximum ? Double.NaN : Double.NEGATIVE_INFINITY));
-      case NUMERIC -> {
-        if (type.isUnconstrainedNumeric()) {
-          yield null;
-        }
-        BigDecimal maximum =
-            BigDecimal.TEN
-                .pow(type.precision())
-                .subtract(BigDecimal.ONE)
-                .movePointLeft(type.scale());
-        yield new Literal(
-            type, ScalarValue.ofNumeric(type, isMaximum ? maximum : maximum.negate()));
-      }
-      default -> null;
-    };
   }
 
   static QueryException createUnsupportedCondition() {

@@ -69,6 +69,9 @@ public final class Decorrelator {
       List<Expression> conjuncts,
       @Nullable Column markColumn,
       @Nullable Expression guard) {
+    if (!isStreaming) {
+      right = new NearestRows(ids).rewritePlan(right);
+    }
     Set<Column> outerColumns = OuterColumns.findOuterColumns(right);
     // With an inequality, the join with a domain can be quadratic where a semi join is not.
     boolean isKeyed = JoinKeyGuards.isCorrelatedByKeys(right, outerColumns);

@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.sql.optimizer.join.HiddenKeyRewriter;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -108,6 +109,9 @@ public final class Optimizer {
       PlanNode plan, CardinalityEstimator estimator, StagePlanner stagePlanner) {
     PlanNode result = CatalogRowPruner.prunePlan(pushPredicates(plan), context);
     result = PartialFunctionPullUp.rewritePlan(result);
+    if (settings.isEnabled(Rewrite.HIDDEN_JOIN_KEYS)) {
+      result = HiddenKeyRewriter.replaceNullSafeEqualities(result);
+    }
     if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
       result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
     }
@@ -123,6 +127,9 @@ public final class Optimizer {
               .shareSubplans(result);
     }
     result = planOperators(result, estimator);
+    if (settings.isEnabled(Rewrite.HIDDEN_JOIN_KEYS)) {
+      result = new HiddenKeyRewriter(estimator, idAllocator).rewritePlan(result);
+    }
     CostModel costModel = new CostModel(settings);
     if (settings.isEnabled(Rewrite.PARTITIONED_RANGE_JOIN)) {
       result = new RangeJoinPartitioner(estimator, costModel, idAllocator).rewritePlan(result);
