@@ -27,8 +27,6 @@ public enum FeatureFlag {
   /** Workers keep copies of repeatedly shuffled tables on disk, bucketed by the shuffle's key. */
   BUCKETED_COPIES,
 
-  /** A second worker holds each bucket of a copy, so that a worker loss causes no scan. */
-  BUCKET_REPLICAS,
 
   /** Workers keep copies of table files sorted by the columns of frequent filters. */
   SORTED_COPIES,
