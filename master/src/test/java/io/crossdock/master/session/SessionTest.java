@@ -482,6 +482,8 @@ class SessionTest {
       runSql(
           session, "INSERT INTO small SELECT generate_series(%d, %d)".formatted(first, first + 3));
     }
+    // The second execution would read a projection instead of scanning.
+    runSql(session, "SET disabled_rewrites = 'bucketed_copies'");
     String query = "SELECT count(*) FROM small a JOIN small b ON a.i = b.i + 50";
     assertThat(runSql(session, "SET size_estimate_factor = 1000000; " + query))
         .containsExactly("SET", "50");
