@@ -64,6 +64,9 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Memory limits of a statement](memory-limits.md)
 - [Stalled tasks](stalled-tasks.md)
 - [Workers that lack CPU](slow-workers.md)
+- [Splits that queries and workers share](shared-split-blocks.md)
+- [A timed simulation of the scheduler](timed-simulation.md)
+- [Replicas claim work](claims.md)
 - [Skewed joins](skewed-joins.md)
 
 ## Network, disks and caches
@@ -75,6 +78,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Relays for small shuffles](shuffle-relays.md)
 - [Priorities on the network between workers](network-priorities.md)
 - [Sharing the blob store](store-congestion.md)
+- [S3 limits that came from Garage](s3-limits.md)
 - [Checkpoints on a busy blob store](checkpoint-latency.md)
 - [Kafka and S3 as they are operated](real-services.md)
 - [Queries on live data](live-queries.md)
@@ -139,6 +143,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 
 - [Reading JSON from Kafka](json-and-kafka.md)
 - [Stream checkpoints](stream-checkpoints.md)
+- [Outputs that start, fail and lag alone](independent-outputs.md)
+- [Checkpoints that commit without the blob store](staged-checkpoints.md)
 - [Any query as a view](incremental-views.md)
 - [Upsert sources, Debezium and schema registries](change-sources.md)
 - [An independent test of change sources, table views and packs](change-source-test.md)

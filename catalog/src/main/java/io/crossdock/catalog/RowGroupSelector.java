@@ -19,6 +19,8 @@ import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.Counter;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,6 +41,7 @@ public final class RowGroupSelector {
   private static final int MAX_FILE_COUNT = 8;
   private static final int MIN_USE_COUNT = 20;
   private static final int BYTES_PER_ROW_GROUP = 400;
+  private static final Counter SKIPPED_COUNT = Counter.forName("lookup_skipped_split_count");
 
   private record Key(String path, TableColumn column) {}
 
@@ -60,7 +63,8 @@ public final class RowGroupSelector {
   /** Returns a subset of {@code input} that has all rows of {@code scan}. Does not block. */
   public ScanInput selectSplits(PlanNode.TableScan scan, ScanInput input) {
     Expression filter = scan.filter();
-    if (filter == null
+    if (!FeatureFlag.ROW_GROUP_SELECTION.isEnabled()
+        || filter == null
         || input.countSplits() < 2
         || !(scan.source() instanceof ScanSource.IcebergTable)
         || input
@@ -81,6 +85,7 @@ public final class RowGroupSelector {
         selected.add(split);
       }
     }
+    SKIPPED_COUNT.add(input.countSplits() - selected.size());
     return ScanInput.ofSplits(selected);
   }
 

@@ -41,6 +41,7 @@ import io.crossdock.metastore.garbage.GarbageCollector;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.LeaseManager;
+import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
@@ -174,6 +175,10 @@ public final class MasterServer implements AutoCloseable {
             () ->
                 new MasterGroup.MonitoringStatus(
                     httpPort, getLiveWorkerCount(), workers.getLostWorkers()));
+    StagingService staging =
+        new StagingService(
+            config, transport, log, masters.asStagingMasters(log.getReplicas()::getVoters));
+    blobStore.getStaging().setHolders(staging);
     admission.setMetadata(log::getLocalSnapshot);
     masters.setLocalGroupLoads(admission::getGroupLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
@@ -217,6 +222,7 @@ public final class MasterServer implements AutoCloseable {
     DeletionBroadcaster deletions = new DeletionBroadcaster(Ticker.systemTicker());
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);
+    collector.setStaging(staging);
 
     PlacementManager placement =
         new PlacementManager(log, Ticker.systemTicker(), scheduler::setPlacementMap);
@@ -233,7 +239,7 @@ public final class MasterServer implements AutoCloseable {
     workerWarmer = new WorkerWarmer(scheduler, recentQueries, context.ownership()::generateJobId);
     workers.addListener(workerWarmer);
     workers.addListener(admission);
-    StreamService streams = StreamManager.start(context);
+    StreamService streams = StreamManager.start(context, staging);
     SystemCatalog systemCatalog = new SystemCatalog(transport, masters::getPeerConnections);
     IoScheduler ioScheduler = new IoScheduler(2);
     SegmentClient segments = new SegmentClient(transport, blobStore, ioScheduler);
@@ -358,6 +364,7 @@ public final class MasterServer implements AutoCloseable {
             placement,
             compactor,
             collector,
+            staging,
             leases,
             workers,
             masters,
@@ -368,6 +375,7 @@ public final class MasterServer implements AutoCloseable {
     transport.registerHandler(WorkerMessage.class, this::handleWorkerMessage);
     transport.startAccepting();
     workers.start();
+    staging.start();
     warehouseClaim.start(
         "warehouse-claim",
         CLAIM_RETRY_DELAY,

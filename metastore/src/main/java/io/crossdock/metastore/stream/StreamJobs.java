@@ -38,15 +38,26 @@ public final class StreamJobs {
 
   /** Returns the shortest interval of the job's sources. */
   public static Duration getCheckpointInterval(MetadataView view, String jobId) {
+    return streamSources(view, jobId)
+        .map(StreamOptions::getCheckpointInterval)
+        .min(Comparator.naturalOrder())
+        .orElse(StreamOptions.DEFAULT_CHECKPOINT_INTERVAL);
+  }
+
+  /**
+   * Returns true if one of the job's sources {@linkplain StreamOptions#stagesCheckpoints says so}.
+   */
+  public static boolean stagesCheckpoints(MetadataView view, String jobId) {
+    return streamSources(view, jobId).anyMatch(StreamOptions::stagesCheckpoints);
+  }
+
+  private static Stream<SourceDefinition> streamSources(MetadataView view, String jobId) {
     return Stream.concat(
             Stream.of(jobId),
             StreamCatalog.listOutputs(view, jobId).stream()
                 .flatMap(output -> output.spec().sourceIds().stream()))
         .distinct()
-        .flatMap(sourceId -> view.get(StreamCatalog.SOURCES, sourceId).stream())
-        .map(StreamOptions::getCheckpointInterval)
-        .min(Comparator.naturalOrder())
-        .orElse(StreamOptions.DEFAULT_CHECKPOINT_INTERVAL);
+        .flatMap(sourceId -> view.get(StreamCatalog.SOURCES, sourceId).stream());
   }
 
   /** Restarts all outputs of the job, under a new coordinator. */

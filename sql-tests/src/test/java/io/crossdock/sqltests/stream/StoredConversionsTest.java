@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.sql.stream.CorrectedFunctions;
 import io.crossdock.sql.stream.PlanDefects;
+import io.crossdock.sql.stream.StreamTarget;
+import io.crossdock.sql.stream.Version5Defects;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Optional;
@@ -107,12 +109,26 @@ class StoredConversionsTest {
         .isEqualTo(expected);
   }
 
+  /** The plan of a sink that only appends keeps the highest threshold, as earlier views did. */
+  @ParameterizedTest
+  @CsvSource({"1 month, true", "720 hours, false"})
+  void findsAnIgnoredFall(String interval, boolean expected) {
+    String query = "SELECT code FROM scans WHERE ts < now() - INTERVAL '%s'".formatted(interval);
+    StreamTarget sink = new StreamTarget(StreamTarget.Kind.APPEND, 0, null);
+    assertThat(PlanDefects.findIgnoredFall(planQuery(query, sink)).isPresent()).isEqualTo(expected);
+    assertThat(PlanDefects.findIgnoredFall(planQuery(query, SimulatedJob.VIEW))).isEmpty();
+  }
+
   private static Optional<String> findDefect(String storedItems, String currentItems) {
     return PlanDefects.findDefect(
         planItems(storedItems), Set.of(), () -> Optional.of(planItems(currentItems)));
   }
 
   private static StreamPlan planItems(String selectItems) {
+    return planQuery("SELECT " + selectItems + " FROM scans", SimulatedJob.VIEW);
+  }
+
+  private static StreamPlan planQuery(String query, StreamTarget target) {
     SimulatedCatalog catalog = new SimulatedCatalog();
     catalog.addSource(
         "scans",
@@ -127,6 +143,35 @@ class StoredConversionsTest {
                     List.of(
                         new DataType.Field("width", DataType.INTEGER),
                         new DataType.Field("height", DataType.INTEGER))))));
-    return catalog.planOutput("v", "SELECT " + selectItems + " FROM scans", SimulatedJob.VIEW);
+    return catalog.planOutput("v", query, target);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          element_at(rates, -1); element_at(rates, 1); element_at
+          to_timestamp(max(rate::float8)); to_timestamp(max(rate)); to_timestamp
+          to_timestamp(sum(rate::float8)); to_timestamp(sqrt(rate::float8)); to_timestamp
+          """)
+  void findsTheCallsThatVersion5ComputedDifferently(
+      String items, String unaffectedItems, String expectedCause) {
+    assertThat(Version5Defects.findDefect(planItems(items), Stream.of()).orElse(""))
+        .contains(expectedCause);
+    assertThat(Version5Defects.findDefect(planItems(unaffectedItems), Stream.of())).isEmpty();
+  }
+
+  @Test
+  void findsAJoinWordThatWasAnAlias() {
+    StreamPlan plan = planItems("rate");
+    assertThat(Version5Defects.findDefect(plan, Stream.of("TABLE a", "FROM a Anti\n JOIN b")))
+        .isPresent();
+    assertThat(Version5Defects.findDefect(plan, Stream.of("FROM a asof LEFT JOIN b"))).isPresent();
+    assertThat(
+            Version5Defects.findDefect(
+                plan, Stream.of("FROM a AS  anti JOIN semi JOIN c, anti JOIN d")))
+        .isEmpty();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.staging.BatchLedger;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.OutputFailedException;
@@ -18,7 +19,6 @@ import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.streaming.placement.JobHistory;
-import io.crossdock.streaming.placement.PackPolicy;
 import io.crossdock.streaming.placement.Placement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -143,7 +143,8 @@ public final class CheckpointCoordinator {
       MetadataLog log,
       StreamTables tables,
       Executor executor,
-      JobHistory history) {
+      JobHistory history,
+      BatchLedger ledger) {
     this.environment = environment;
     this.log = log;
     this.tables = tables;
@@ -151,7 +152,7 @@ public final class CheckpointCoordinator {
     job = new JobEpoch(lease.jobId(), lease.epoch());
     failures = new EpochFailures(job, log, tables, history);
     workerHealth = new WorkerHealth(job, history);
-    checkpointLog = new CheckpointLog(log, tables, lease, executor);
+    checkpointLog = new CheckpointLog(log, tables, lease, executor, ledger);
     deployments =
         new Deployments(
             job, log, tables, history, environment::sendCommand, checkpointLog::recordStop);
@@ -290,6 +291,7 @@ public final class CheckpointCoordinator {
         starts,
         settings,
         checkpointLog.getWorkerPackPrefix(),
+        checkpointLog.stagesFiles(),
         getNowMillis(),
         getNowMillis() + Math.min(intervalMillis, MAX_FIRST_INTERVAL_MILLIS),
         this::handleOutputFailure);
@@ -629,8 +631,7 @@ public final class CheckpointCoordinator {
     return deployments.getAll().stream()
             .allMatch(deployment -> deployment.isIdle() && !deployment.getPlan().hasRewrites())
         && (Math.min(maxWorkerCount, usableWorkers.size()) > deployments.getWorkers().size()
-            || (checkpointLog.getWorkerPackPrefix() != null)
-                != PackPolicy.needsWorkerPacks(log.getLocalSnapshot()));
+            || checkpointLog.hasOutdatedDurability(log.getLocalSnapshot()));
   }
 
   /** Ends the epoch and returns true if the rewrites of {@code plan} have stalled. */

@@ -7,6 +7,8 @@ import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.staging.BatchLedger;
+import io.crossdock.metastore.staging.StagingProgress;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;
@@ -15,6 +17,7 @@ import io.crossdock.metastore.stream.PackPrefix;
 import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.transaction.CommitQueue;
 import io.crossdock.plan.stream.StateFileManifest;
@@ -56,7 +59,9 @@ final class CheckpointLog {
   private final Executor executor;
   private final Map<String, Integer> commitCounts = new HashMap<>();
   private final String packPrefix;
+  private final BatchLedger ledger;
   private boolean hasWorkerPacks;
+  private boolean stagesFiles;
   private long packCount;
 
   private final List<AbandonedFiles> abandonedFiles = new ArrayList<>();
@@ -70,7 +75,9 @@ final class CheckpointLog {
   private long committedMicros;
 
   /** {@code executor} prepares the commits of several tables concurrently. */
-  CheckpointLog(MetadataLog log, StreamTables tables, JobLease lease, Executor executor) {
+  CheckpointLog(
+      MetadataLog log, StreamTables tables, JobLease lease, Executor executor, BatchLedger ledger) {
+    this.ledger = ledger;
     this.log = log;
     commitQueue = new CommitQueue(log, lease.masterName(), COMMIT_TICKET_TIMEOUT, executor);
     this.tables = tables;
@@ -82,6 +89,16 @@ final class CheckpointLog {
   /** Returns null unless the workers pack their files. See {@link PackPrefix}. */
   @Nullable String getWorkerPackPrefix() {
     return hasWorkerPacks ? packPrefix : null;
+  }
+
+  boolean stagesFiles() {
+    return stagesFiles;
+  }
+
+  /** Returns true if the next epoch would make its files durable in another way. */
+  boolean hasOutdatedDurability(MetadataSnapshot snapshot) {
+    return stagesFiles != StreamJobs.stagesCheckpoints(snapshot, lease.jobId())
+        || (!stagesFiles && hasWorkerPacks != PackPolicy.needsWorkerPacks(snapshot));
   }
 
   /** Returns the id of the job's next checkpoint. */
@@ -115,8 +132,9 @@ final class CheckpointLog {
                   previous.nowMicros(),
                   previous.lastCheckpoint());
           transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
-          hasWorkerPacks = PackPolicy.needsWorkerPacks(snapshot);
-          if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
+          stagesFiles = StreamJobs.stagesCheckpoints(snapshot, lease.jobId());
+          hasWorkerPacks = !stagesFiles && PackPolicy.needsWorkerPacks(snapshot);
+          if (hasWorkerPacks || (BlobStores.isRemote(packPrefix) && !stagesFiles)) {
             transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
           }
           return progress;
@@ -142,7 +160,7 @@ final class CheckpointLog {
 
   /** Makes the next commits discard the files that their packs can have for {@code stopped}. */
   void recordStop(RunningDeployment stopped) {
-    if (hasWorkerPacks) {
+    if (hasWorkerPacks || stagesFiles) {
       long lastId = stopped.getInterval().checkpointId();
       List<String> directories = new ArrayList<>();
       for (StreamOutput output : stopped.getPlan().outputs()) {
@@ -152,7 +170,7 @@ final class CheckpointLog {
           directories.addAll(output.spec().listCheckpointDirectories(id));
         }
       }
-      abandonedFiles.add(new AbandonedFiles(directories, stopped.getInterval().packId()));
+      abandonedFiles.add(new AbandonedFiles(directories, nextCheckpointId + 1));
     }
   }
 
@@ -209,7 +227,8 @@ final class CheckpointLog {
       boolean needsMetadataPack,
       CheckpointStatistics statistics,
       Supplier<CheckpointSummary> summary) {
-    boolean isPacked = hasWorkerPacks || needsMetadataPack;
+    boolean isPacked = !stagesFiles && (hasWorkerPacks || needsMetadataPack);
+    List<BatchLedger.Unlogged> loggedBatches = new ArrayList<>();
     long checkpointId = nextCheckpointId;
     List<PendingCheckpoint> checkpoints =
         deployments.stream().map(RunningDeployment::getCheckpoint).toList();
@@ -247,7 +266,11 @@ final class CheckpointLog {
       Consumer<StreamTables> swap =
           writer -> changedTables.swapTables(writer, transaction, erasedTableIds);
       long swapStartNanos = System.nanoTime();
-      if (isPacked) {
+      if (stagesFiles) {
+        tables.prepareStaged(
+            lease.jobId() + "-" + checkpointId + "-m" + packCount++, swap, ledger::stageBatch);
+        loggedBatches.add(writeBatches(transaction, changedTables.getTableIds()));
+      } else if (isPacked) {
         tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
       } else {
         swap.accept(tables);
@@ -282,6 +305,9 @@ final class CheckpointLog {
     checkpoints.forEach(checkpoint ->
         committedMicros = Math.max(committedMicros, checkpoint.getNextInterval().nowMicros()));
     abandonedFiles.removeIf(files -> files.lastPackId() <= checkpointId);
+    if (stagesFiles) {
+      ledger.markLogged(loggedBatches.getLast());
+    }
     nextCheckpointId++;
   }
 
@@ -301,6 +327,29 @@ final class CheckpointLog {
         });
   }
 
+  /**
+   * Logs all batches that are durable, also those of deployments that do not commit now. The
+   * deletion of their files then follows the upload.
+   */
+  private BatchLedger.Unlogged writeBatches(MetadataTransaction transaction, Set<String> tableIds) {
+    BatchLedger.Unlogged batches = ledger.listUnlogged();
+    if (!batches.ids().isEmpty() || !tableIds.isEmpty()) {
+      transaction.put(
+          PackGroup.KEYSPACE,
+          packPrefix + nextCheckpointId,
+          new PackGroup(List.copyOf(tableIds), batches.ids()));
+      transaction.put(StagingProgress.KEYSPACE, lease.jobId(), batches.progress());
+      discardAbandonedFiles(transaction);
+    }
+    return batches;
+  }
+
+  private void discardAbandonedFiles(MetadataTransaction transaction) {
+    for (AbandonedFiles abandoned : abandonedFiles) {
+      new Garbage(List.of(), abandoned.directories(), List.of()).addTo(transaction);
+    }
+  }
+
   /** A deployment that lags has files in earlier packs too. */
   private void writePackGroups(
       MetadataTransaction transaction, List<RunningDeployment> deployments, Set<String> tableIds) {
@@ -316,9 +365,7 @@ final class CheckpointLog {
           .ifPresent(group -> allIds.addAll(group.tableIds()));
       transaction.put(PackGroup.KEYSPACE, packPrefix + packId, new PackGroup(List.copyOf(allIds)));
     }
-    for (AbandonedFiles files : abandonedFiles) {
-      new Garbage(List.of(), files.directories(), List.of()).addTo(transaction);
-    }
+    discardAbandonedFiles(transaction);
   }
 
   private void writeProgress(MetadataTransaction transaction, RunningDeployment deployment) {

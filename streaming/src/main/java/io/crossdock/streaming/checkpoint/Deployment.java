@@ -135,7 +135,8 @@ record Deployment(
       boolean isAttached,
       Map<String, Integer> firstReaderIndexes,
       CheckpointInterval interval,
-      @Nullable String packPrefix) {
+      @Nullable String packPrefix,
+      boolean stagesFiles) {
     List<List<StreamCommand.OutputState>> outputStates =
         outputs.stream().map(output -> buildOutputStates(start.snapshot(), output)).toList();
     Map<String, SourceDefinition> sources = start.getSources();
@@ -151,6 +152,7 @@ record Deployment(
                 outputStates.stream().map(states -> states.get(index)).toList(),
                 interval,
                 packPrefix,
+                stagesFiles,
                 ClusterVersion.getVersion(start.snapshot())))
         .toList();
   }

@@ -14,7 +14,9 @@ import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
 import io.crossdock.vector.QueryException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The table operations of a coordinator. Thread-safe. They block, and make nothing visible. */
@@ -53,6 +55,15 @@ public interface StreamTables {
    * has returned.
    */
   void preparePacked(String packLocation, Consumer<StreamTables> preparation);
+
+  /**
+   * Like {@link #preparePacked}, but passes the files to {@code stager} as a batch. If its future
+   * fails, they are written to the blob store.
+   */
+  void prepareStaged(
+      String bufferName,
+      Consumer<StreamTables> preparation,
+      Function<byte[], CompletableFuture<?>> stager);
 
   /**
    * Returns the location of a version without rows, whose snapshots still have the removed files.

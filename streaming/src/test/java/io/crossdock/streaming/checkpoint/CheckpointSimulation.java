@@ -12,6 +12,7 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.staging.BatchLedger;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -154,6 +155,10 @@ final class CheckpointSimulation {
               null,
               null));
     }
+  }
+
+  static BatchLedger createLedger(JobLease lease) {
+    return new BatchLedger(lease, 0, (_, _) -> CompletableFuture.completedFuture(true));
   }
 
   static StreamOutput createOutput(
@@ -420,7 +425,8 @@ final class CheckpointSimulation {
               this,
               tables,
               Runnable::run,
-              histories.computeIfAbsent(lease.masterName(), _ -> new JobHistory()));
+              histories.computeIfAbsent(lease.masterName(), _ -> new JobHistory()),
+              createLedger(lease));
     }
 
     void deliverEvent(Event event) {

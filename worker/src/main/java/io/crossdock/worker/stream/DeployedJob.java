@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.plan.CpuShare;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deployments of one epoch of a stream job on this worker, what they share, and their
@@ -32,6 +34,7 @@ final class DeployedJob {
   private final JobEpoch epoch;
   private final Connection master;
   private final CheckpointPacks packs;
+  private final @Nullable FileStager stager;
   private final SourceTasks sourceTasks = new SourceTasks(this);
   private final Map<Integer, LocalDeployment> deployments = new HashMap<>();
 
@@ -41,6 +44,8 @@ final class DeployedJob {
     this.master = master;
     epoch = first.id().job();
     packs = new CheckpointPacks(worker, first.packPrefix(), first.workerIndex());
+    stager =
+        first.stagesFiles() ? new FileStager(worker, epoch, first.workerIndex(), master) : null;
   }
 
   WorkerContext getWorker() {
@@ -49,6 +54,10 @@ final class DeployedJob {
 
   JobEpoch getEpoch() {
     return epoch;
+  }
+
+  @Nullable FileStager getStager() {
+    return stager;
   }
 
   CheckpointPacks getPacks() {
@@ -95,7 +104,7 @@ final class DeployedJob {
   void stopTasks() {
     deployments.values().forEach(LocalDeployment::stopTasks);
     sourceTasks.close();
-    packs.close();
+    Resources.closeAll(packs, stager);
   }
 
   /** See {@link LocalDeployment#reportHeapExhaustion}. */

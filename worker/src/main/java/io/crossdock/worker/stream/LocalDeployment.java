@@ -106,6 +106,10 @@ final class LocalDeployment {
 
   /** Returns the directory to use instead of {@code parent}, which can be in a pack. */
   String resolveDirectory(String outputId, long checkpointId, String parent) {
+    FileStager stager = job.getStager();
+    if (stager != null && !rewritingOutputIds.contains(outputId)) {
+      return stager.resolveDirectory(parent);
+    }
     Long packId = packIds.get(checkpointId);
     return packId == null || rewritingOutputIds.contains(outputId)
         ? parent
@@ -232,8 +236,10 @@ final class LocalDeployment {
       sendReport(report);
       return;
     }
-    job.getPacks()
-        .recordReport(getPackId(report.checkpointId()))
+    FileStager stager = job.getStager();
+    (stager == null
+            ? job.getPacks().recordReport(getPackId(report.checkpointId()))
+            : stager.flushFiles())
         .thenRun(() -> sendReport(report))
         .exceptionally(failure -> {
           reportFailure(List.of(), failure);

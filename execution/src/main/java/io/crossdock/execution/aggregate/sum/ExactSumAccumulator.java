@@ -256,6 +256,14 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
     }
   }
 
+  boolean hasCarries() {
+    return carries.length > 0;
+  }
+
+  int getScale() {
+    return scale;
+  }
+
   boolean isEmpty(int groupId) {
     return getWord(groupId) == 0;
   }

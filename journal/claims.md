@@ -1,0 +1,74 @@
+# Replicas claim work
+
+## Problem
+
+A task's splits were fixed at layout, so a stage took as long as its slowest worker: 1.9 to 3.2 times the median on 200 machines, and 4.85 times with one worker five times slower in the [simulation](timed-simulation.md).
+The remedies set workers aside for minutes. That gave their whole share to one peer, which then had twice the rows.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Many small tasks per worker | Not built. Each has its own segment and partial aggregates, which multiplies the shuffle |
+| Batches with their own results, which the coordinator awards before a worker merges them | Designed, with messages, and dropped. Every operator chain would need a second merge step, and every batch a round trip |
+| **A task that grows by claims, and is fixed when it stops claiming** | Chosen. One worker still has one output. A rerun is an ordinary task with a fixed input, so every rule of retries holds unchanged |
+| Claims between a shard's two replicas | Not built. The coordinator must know each output's shards anyway, and its cost per claim is small |
+| **Repeat a late task whole, in pieces on its shards' other replicas** | Chosen in place of awards. The second replicas are spread over about 20 workers, so this takes a twentieth of the task's time, and 0.5% of a stage on 200 workers. It also applies to tasks that read a shuffle |
+| Let the first finished piece cancel the late task | Rejected. A piece with a hot key is as slow as the task, and would start again from nothing. All pieces must finish |
+
+A worker's speed in a stage is its granted rows over its elapsed time, or less if its next claim is overdue. Grants start at a twelfth of a share, at most double, and then shrink with the remaining work.
+A worker declines a shard that the other replica would finish sooner.
+
+`CpuSlowdown`, `StreamLoad` and `WorkerAvoidance` became one score without timers. It only keeps fixed tasks off the workers without which a stage ends sooner.
+
+## Results
+
+All figures are simulated: means or quantiles over three seeds. The mix on 200 unequal workers of one core, in seconds:
+
+| Mechanisms | p95 | p99 | q14: median worker; last | Requests per query |
+| --- | ---: | ---: | --- | ---: |
+| 75268793, scanning files | 6.4 | 21 | 1.96; 3.84 | 2,430 |
+| The placement map and fixed tasks alone | 7.2 | 27 | 1.83; 4.26 | 2,650 |
+| With only the score | 8.1 | 24 | 1.91; 4.51 | 2,530 |
+| With only late tasks repeated | 5.9 | 17 | 1.95; 3.73 | 3,600 |
+| **With only claims** | **3.1** | 14 | 1.68; 2.02 | 2,690 |
+| All three | 3.2 | 14 | 1.69; 1.96 | 3,290 |
+| Fixed tasks are late at 1.5 times instead of 1.15 | 3.3 | 13 | 1.69; 2.00 | 3,030 |
+| **And a relayed read counts as two requests (kept)** | **3.1** | 14 | 1.67; 1.97 | 2,290 |
+| And twice those bytes per request | 3.2 | 15 | 1.66; 2.03 | 1,800 |
+
+Claims are the whole gain. Repeats and the score change nothing beyond the noise of this mix. They remain for what it lacks: a worker that slows down a hundredfold inside a grant, and the fixed tasks of durable jobs.
+The last row made medium queries 15% slower, so **the target of 1,000 requests is not reached** by sizing alone. The second replicas scan 15% of the rows here, and 1% on equal machines.
+
+| One scan | Healthy, against the limit | One worker five times slower | An eighth of the workers |
+| --- | --- | --- | --- |
+| 200 × 1 core, 20 million rows per core | 1.07 → 1.10 | 4.85 → **1.11** | 4.92 → 1.36 |
+| 200 × 1, 170 million | 1.05 → 1.07 | 1.78 → **1.00** | 1.80 → 1.35 |
+| 200 × 32, 4 million | 1.23 → 1.17 | 4.27 → **1.52** | 4.30 → 1.60 |
+
+The last stage takes 0.1 s. The slow worker's first two minimum grants alone exceed that, and late tasks are found only by a tick of 100 ms.
+
+The mix at other sizes, before and with all three mechanisms. The table is scanned from files, and the cluster is 11 to 18% busy:
+
+| Workers × cores; rows per core; queries/s | p95, s | q14: last worker against the median one |
+| --- | --- | --- |
+| 40 × 1; 170 million; 0.1 | 11.6 → 7.2 | 1.26 → 1.08 |
+| 1,000 × 1; 7 million; 2 | 1.17 → 0.79 | 3.0 → 1.7 |
+
+**None of this has been confirmed on separate machines.**
+
+## What went wrong
+
+- **The fault simulation found a wrong answer before the code was merged** (seed 1091 of 2,000). A consumer knows that a stage is complete when it has read as many tasks as it was told of, so a stage with unclaimed shards kept one task uncommitted.
+  But that task could be the rerun of an output that the consumer had already read. The consumer then finished without the unclaimed shards. The task must be one of which no consumer has a commit.
+- The first worker of a small stage took shards of workers that had not yet been offered any, so two of four workers ran the whole scan. The first round now grants only a worker's own shards.
+- Each claimed bucket of a projection at first sent its own request to every producer of the shuffled rows: 40 times as many as an ordinary shuffle, by calculation. A request can now name several partitions
+  that are not adjacent, and a grant grows with the number of producers.
+- With an eighth of the workers slow, some shards have two slow replicas. Letting a late worker run those first gained little: 1.50 to 1.44 times, together with smaller minimum grants.
+  A third worker could read them from a replica, but on these machines a transferred row costs 3.5 times a local one.
+
+## Not done
+
+- Stages that read a shuffle have fixed tasks. Each further grant would cost a request to every producer, and most such tasks read less than one request's worth from each.
+- Durable jobs have fixed tasks, because a new master adopts outputs by their index in the saved layout.
+- So `PendingTasks` and `TaskDivider` remain. `Hedging` remains until a late read of a segment goes to the other replica by itself.
