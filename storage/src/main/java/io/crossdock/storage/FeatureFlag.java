@@ -30,7 +30,6 @@ public enum FeatureFlag {
   /** Workers keep copies of repeatedly shuffled tables on disk, bucketed by the shuffle's key. */
   BUCKETED_COPIES,
 
-
   /** Workers keep copies of table files sorted by the columns of frequent filters. */
   SORTED_COPIES,
 
