@@ -367,7 +367,7 @@ class StreamIsolationTest {
       fixture.waitUntilCommitted("priced_" + i);
       fixture.assertRows("TABLE priced_" + i, expectedResults.get(i).getValue());
       fixture.assertRows(
-          "SELECT \"offset\", reason LIKE '%%\"x\"%%' FROM priced_%d_errors".formatted(i), "2|t");
+          "SELECT \"offset\", reason LIKE 'invalid input syntax for type integer%%' FROM priced_%d_errors".formatted(i), "2|t");
     }
   }
 
@@ -379,14 +379,14 @@ class StreamIsolationTest {
     fixture.executeSql(
         "CREATE TABLE tiers AS SELECT * FROM (VALUES (1, '1'), (1, '2'), (2, '4'), (3, '3'), (3, 'x'), (5, 'y')) t(id, code)");
     record Case(String query, String totals, String... errors) {}
-    String[] omittedRows = {"row|x", "row|y"};
-    String[] omittedRowsAndEvent = {"2|x", "row|x", "row|y"};
+    String[] omittedRows = {"row|t"};
+    String[] omittedRowsAndEvent = {"2|t", "row|t"};
     List<Case> cases =
         List.of(
             new Case(
                 "LEFT JOIN (SELECT max(id) - 2 AS v, 100 / (min(id) - 1) AS rate FROM tiers) t USING (v), LATERAL (SELECT coalesce(rate, 1) AS total) c",
                 "3|3",
-                "2|NULL"),
+                "2|f"),
             new Case(
                 "JOIN (SELECT DISTINCT id, code::int AS total, (5 - id)::text::int AS high FROM tiers) t ON v = id AND v < high",
                 "3|7"),
@@ -401,7 +401,7 @@ class StreamIsolationTest {
             new Case(
                 "JOIN (SELECT id AS v, max(code::int) AS total FROM tiers GROUP BY 1) t USING (v) WHERE total > v + 1",
                 "1|4",
-                "2|x"),
+                "2|t"),
             new Case(
                 "JOIN (SELECT max(code::int) AS v, id AS total FROM tiers GROUP BY id) t USING (v)",
                 "3|6",
@@ -421,15 +421,15 @@ class StreamIsolationTest {
             new Case(
                 "JOIN (SELECT id AS v, count(*) OVER (PARTITION BY id, code::int) AS total FROM tiers) t USING (v)",
                 "3|3",
-                "2|x"),
+                "2|t"),
             new Case(
                 "JOIN (SELECT id AS v, sum(code::int) AS total FROM tiers GROUP BY ROLLUP (1)) t USING (v)",
                 "2|7",
-                "2|x"),
+                "2|t"),
             new Case(
                 "JOIN (SELECT id AS v, code::int + n AS total FROM (SELECT * FROM tiers WHERE code::int > 1) f, unnest(ARRAY[id, 0]) u(n)) t USING (v)",
                 "4|15",
-                "2|x"),
+                "2|t"),
             new Case(
                 "JOIN (SELECT id AS v, 1 AS total FROM tiers a WHERE id NOT IN (SELECT code::int + 1 FROM tiers)) t USING (v)",
                 "2|2",
@@ -437,11 +437,11 @@ class StreamIsolationTest {
             new Case(
                 "JOIN (SELECT id AS v, count(*) + sum(CASE WHEN id = 3 THEN 1e308::float8 ELSE 0 END) AS total FROM tiers GROUP BY 1) t USING (v)",
                 "2|3",
-                "2|NULL"),
+                "2|f"),
             new Case(
                 "JOIN (SELECT id AS v, sum(CASE WHEN id = 3 THEN 1e308::float8 ELSE 1 END) OVER (PARTITION BY id) AS total FROM tiers) t USING (v)",
                 "3|5",
-                "2|NULL"));
+                "2|f"));
     for (int i = 0; i < cases.size(); i++) {
       fixture.executeSql(
           "CREATE MATERIALIZED VIEW tiered_%d AS SELECT count(*), sum(total)::int FROM tiered %s"
@@ -451,7 +451,7 @@ class StreamIsolationTest {
       fixture.waitUntilCommitted("tiered_" + i);
       fixture.assertRows("TABLE tiered_" + i, cases.get(i).totals());
       fixture.assertRows(
-          "SELECT DISTINCT coalesce(\"offset\"::text, 'row'), coalesce(substring(reason FROM '\"(.)\"'), 'NULL') FROM tiered_%d_errors ORDER BY 1, 2"
+          "SELECT DISTINCT coalesce(\"offset\"::text, 'row'), reason LIKE 'invalid input syntax for type integer%%' FROM tiered_%d_errors ORDER BY 1, 2"
               .formatted(i),
           cases.get(i).errors());
     }
