@@ -367,7 +367,9 @@ class StreamIsolationTest {
       fixture.waitUntilCommitted("priced_" + i);
       fixture.assertRows("TABLE priced_" + i, expectedResults.get(i).getValue());
       fixture.assertRows(
-          "SELECT \"offset\", reason LIKE 'invalid input syntax for type integer%%' FROM priced_%d_errors".formatted(i), "2|t");
+          "SELECT \"offset\", reason LIKE 'invalid input syntax for type integer%%' FROM priced_%d_errors"
+              .formatted(i),
+          "2|t");
     }
   }
 
