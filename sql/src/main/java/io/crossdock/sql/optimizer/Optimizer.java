@@ -81,6 +81,7 @@ public final class Optimizer {
 
   private DistributedPlan planStages(
       PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
+    feedback.clearChecks();
     FilterSampler sampler =
         settings.isEnabled(Rewrite.FILTER_SAMPLING) && dependsOnEstimates(plan)
             ? new FilterSampler(scanPlanner, context)

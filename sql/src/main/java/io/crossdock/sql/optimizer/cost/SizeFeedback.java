@@ -52,6 +52,11 @@ public final class SizeFeedback {
     return product;
   }
 
+  /** Precedes each plan, because the checks name the stages of one. */
+  public void clearChecks() {
+    checks.clear();
+  }
+
   public void addCheck(SizeCheck check) {
     checks.add(check);
   }
