@@ -48,7 +48,6 @@ class RandomQueryDifferentialTest {
               "(?s)Window.*Read stage.*(Window|TopN \\d )",
               "key ranges of k\\)",
               "key ranges of k, k",
-              "has_equal_key",
               "next_time",
               "term_index",
               "array_position",
