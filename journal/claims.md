@@ -48,12 +48,14 @@ The last row made medium queries 15% slower, so **the target of 1,000 requests i
 
 The last stage takes 0.1 s. The slow worker's first two minimum grants alone exceed that, and late tasks are found only by a tick of 100 ms.
 
-The mix at other sizes, before and with all three mechanisms. The table is scanned from files, and the cluster is 11 to 18% busy:
+The mix at other sizes, before and with all three mechanisms. The table is scanned from files, and the cluster is 2 to 18% busy:
 
 | Workers × cores; rows per core; queries/s | p95, s | q14: last worker against the median one |
 | --- | --- | --- |
 | 40 × 1; 170 million; 0.1 | 11.6 → 7.2 | 1.26 → 1.08 |
 | 1,000 × 1; 7 million; 2 | 1.17 → 0.79 | 3.0 → 1.7 |
+| 200 × 32; 10 million; 1 | 1.14 → 0.68 | 2.2 → 1.08 |
+| 1,000 × 32; 2 million; 1 | Not run → 0.22 | Not run → 1.25 |
 
 **None of this has been confirmed on separate machines.**
 
