@@ -66,6 +66,8 @@ The mix at other sizes, before and with all three mechanisms. The table is scann
 - The first worker of a small stage took shards of workers that had not yet been offered any, so two of four workers ran the whole scan. The first round now grants only a worker's own shards.
 - Each claimed bucket of a projection at first sent its own request to every producer of the shuffled rows: 40 times as many as an ordinary shuffle, by calculation. A request can now name several partitions
   that are not adjacent, and a grant grows with the number of producers.
+- In a trial on 8 machines, 16 long claiming tasks filled a worker's slots, and lookups waited for up to a minute. The simulation has no slots, so it had not shown this.
+  There, admission also delayed medium queries by 19 s for "uncached" files that the load had stored. Its budget now follows the stores' counters; that gain has not been measured.
 - With an eighth of the workers slow, some shards have two slow replicas. Letting a late worker run those first gained little: 1.50 to 1.44 times, together with smaller minimum grants.
   A third worker could read them from a replica, but on these machines a transferred row costs 3.5 times a local one.
 

@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.admission;
 
+import java.util.ArrayList;
+import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.membership.WorkerRegistry.WorkerStatus;
@@ -27,6 +29,8 @@ public record ClusterBudget(
   /** About a second of a worker's network bandwidth, which keeps the blob store busy. */
   private static final long UNCACHED_BYTES_PER_CORE = 32 << 20;
 
+  private static final int MAX_LOADED_FACTOR = 64;
+
   /** A query does not wait for one that reads this many times as much from the blob store. */
   private static final int LONG_READ_FACTOR = 4;
 
@@ -43,11 +47,13 @@ public record ClusterBudget(
     long coreCount = 0;
     double diskBytes = 0;
     long usedDiskBytes = 0;
+    List<ClassUsage> usages = new ArrayList<>();
     for (WorkerStatus status : workers.stream().filter(WorkerStatus::isLive).toList()) {
       memoryBytes += status.worker().memoryBytes();
       coreCount += status.worker().coreCount();
       Heartbeat heartbeat = status.heartbeat();
       if (heartbeat != null) {
+        usages.add(heartbeat.usage());
         // Background replicas do not count, because a worker evicts them for a job's output.
         Map<IoClass, Long> usage = heartbeat.usage().diskBytes();
         diskBytes +=
@@ -59,9 +65,23 @@ public record ClusterBudget(
     return new ClusterBudget(
         coreCount,
         memoryBytes / MEMORY_DIVISOR,
-        coreCount * UNCACHED_BYTES_PER_CORE,
+        coreCount * UNCACHED_BYTES_PER_CORE * estimateLoadedFactor(usages),
         (long) (diskBytes * USABLE_DISK_FRACTION),
         usedDiskBytes);
+  }
+
+  /**
+   * Returns by how much the estimates of uncached data are too high. They count every file that no
+   * query has read, although a write leaves its files in the shard stores until those evict.
+   */
+  static long estimateLoadedFactor(List<ClassUsage> usages) {
+    ToLongFunction<String> sumCounter =
+        name -> usages.stream().mapToLong(usage -> usage.counters().getOrDefault(name, 0L)).sum();
+    // A fetched byte is written to both replicas.
+    long fetchedBytes = 2 * sumCounter.applyAsLong("disk_cache_fetched_bytes");
+    return sumCounter.applyAsLong("disk_cache_evicted_bytes") > 0
+        ? 1
+        : Math.clamp(sumCounter.applyAsLong("disk_cache_written_bytes") / Math.max(1, fetchedBytes), 1, MAX_LOADED_FACTOR);
   }
 
   /**
