@@ -26,6 +26,10 @@ public final class ClusterEnvironment {
     variables.put("PGUSER", EngineNodes.ADMIN_USER);
     variables.put("PGPASSWORD", password);
     variables.put("PGDATABASE", SessionFactory.DATABASE_NAME);
+    if (spec.isDistributed()) {
+      // 'cluster create' has required --allow-plaintext.
+      variables.put("PGSSLMODE", "prefer");
+    }
     variables.put(
         "CROSSDOCK_JDBC_URL",
         "jdbc:postgresql://%s/%s?user=%s&password=%s"
