@@ -288,7 +288,8 @@ final class BlockFetcher {
               options.endPartition(),
               options.blockNumbers(),
               getNextPageBytes(),
-              options.ioClass());
+              options.ioClass(),
+              options.partitions());
       Request request = new Request(message, queue, cursors);
       pendingRequests.add(request);
       requestedBytes += message.maxBytes();

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import io.crossdock.master.session.Session;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.FeatureFlag;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -451,5 +453,19 @@ final class DerivedDataTest {
     assertThat(runSql(derived, query))
         .as("seed %d: %s", SEED, query)
         .isEqualTo(runSql(reference, query));
+  }
+
+  @Test
+  void featureFlagsEndTheUseOfDerivedData() throws IOException {
+    compareUntilUsed(JOIN, BUCKET_COUNTER);
+    compareUntilUsed(LOOKUP, INDEX_COUNTER);
+    compareFrequentFilters();
+    try (Closeable _ = FeatureFlag.BUCKETED_COPIES.disableTemporarily();
+        Closeable _ = FeatureFlag.KEY_INDEXES.disableTemporarily();
+        Closeable _ = FeatureFlag.SORTED_COPIES.disableTemporarily()) {
+      assertThat(compareAndCount(JOIN, BUCKET_COUNTER)).isZero();
+      assertThat(compareAndCount(LOOKUP, INDEX_COUNTER)).isZero();
+      assertThat(compareAndCount(FREQUENT_FILTER.formatted(96), COPY_COUNTER)).isZero();
+    }
   }
 }
