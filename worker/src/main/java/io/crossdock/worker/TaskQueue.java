@@ -56,6 +56,9 @@ final class TaskQueue<T> {
   private final int slotsPerJob;
   private final int[] slotsByClass = new int[WorkloadClass.values().length];
 
+  /** While this many drivers of a class run, not even a job without one starts a task. */
+  private final int[] maxSlotsByClass;
+
   /** While this many drivers of a class run, a task starts with only one. */
   private final int[] parallelSlotsByClass;
 
@@ -78,6 +81,11 @@ final class TaskQueue<T> {
     int batchMemorySlots = WorkerInfo.countBatchMemorySlots(memoryBytes);
     slotsByClass[WorkloadClass.BATCH.ordinal()] = Math.min(batchMemorySlots, slotsPerJob);
     parallelSlotsByClass[WorkloadClass.BATCH.ordinal()] = Math.min(batchMemorySlots, 2 * coreCount);
+    maxSlotsByClass = Arrays.stream(slotsByClass).map(slotCount -> 2 * slotCount).toArray();
+    // Long queries share the cores equally and so end together, up to minutes later. Only memory
+    // may therefore keep a new query from starting. See journal/trial-runs.md.
+    int queryIndex = WorkloadClass.INTERACTIVE.ordinal();
+    maxSlotsByClass[queryIndex] = Math.max(maxSlotsByClass[queryIndex], memorySlots);
   }
 
   void addTask(String jobId, WorkloadClass workloadClass, T task) {
@@ -148,7 +156,7 @@ final class TaskQueue<T> {
   private int countCompetingDrivers(
       Job<T> job, int activeCount, Map<CpuShare, Integer> activeByShare) {
     int totalWeight = activeByShare.keySet().stream().mapToInt(CpuShare::weight).sum();
-    return activeCount >= 2 * slotsByClass[job.workloadClass.ordinal()] + slotsPerJob
+    return activeCount >= maxSlotsByClass[job.workloadClass.ordinal()] + slotsPerJob
         ? activeCount
         : Math.min(
             activeCount,
@@ -174,7 +182,7 @@ final class TaskQueue<T> {
       return driverCount <= freeCount - waitingCount ? new Grant<>(first, driverCount) : null;
     }
     int jobCount = countDrivers(job, false);
-    int slotCount = jobCount == 0 ? 2 * slotsByClass[classIndex] : slotsByClass[classIndex];
+    int slotCount = jobCount == 0 ? maxSlotsByClass[classIndex] : slotsByClass[classIndex];
     return jobCount < slotsPerJob && activeCount < slotCount
         ? new Grant<>(task, Math.clamp(freeCount, 1, driverCounter.applyAsInt(task)))
         : null;

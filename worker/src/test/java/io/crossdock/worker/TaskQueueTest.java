@@ -40,6 +40,14 @@ class TaskQueueTest {
   }
 
   @Test
+  void onlyMemoryKeepsANewQueryFromStarting() {
+    TaskQueue<String> oneCore = new TaskQueue<>(1, 40 * (24L << 20), _ -> 1, _ -> false);
+    IntStream.range(0, 50)
+        .forEach(index -> oneCore.addTask("job" + index, WorkloadClass.INTERACTIVE, "t" + index));
+    assertThat(Stream.generate(oneCore::pollTask).takeWhile(Objects::nonNull)).hasSize(40);
+  }
+
+  @Test
   void freedSlotGoesToJobWithFewestRunningTasks() {
     addTasks("a", WorkloadClass.INTERACTIVE, 9);
     assertThat(pollTasks()).containsExactly("a0", "a1", "a2");

@@ -13,6 +13,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expressions;
@@ -65,6 +66,12 @@ final class ProjectionBuilder implements AutoCloseable {
   private static final int MAX_PROJECTION_COUNT = 256;
   private static final int MAX_QUEUED_DEMAND_COUNT = 1024;
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(30);
+
+  /**
+   * Statements wait for a build, and it lowers the load. Among the queries it would soon have the
+   * most CPU time, and so run last on a saturated cluster. See journal/trial-runs.md.
+   */
+  private static final CpuShare BUILD_SHARE = new CpuShare("projection builds", 2);
 
   private record ProjectionName(String relationId, List<TableColumn> keys) {}
 
@@ -254,10 +261,9 @@ final class ProjectionBuilder implements AutoCloseable {
     if (isNew) {
       registry.addPart(part);
     }
-    // Statements wait for the job. It soon has the most CPU time, so other queries precede it.
     RunningJob job =
         catalog.scheduler.submitJob(
-            new JobSpec("projection-" + UUID.randomUUID(), WorkloadClass.INTERACTIVE, plan, null));
+            new JobSpec("projection-" + UUID.randomUUID(), WorkloadClass.INTERACTIVE, plan, null, null, null, BUILD_SHARE));
     try {
       cancellation.waitFor(job.getCompletion());
     } catch (QueryException failure) {
