@@ -263,7 +263,14 @@ final class ProjectionBuilder implements AutoCloseable {
     }
     RunningJob job =
         catalog.scheduler.submitJob(
-            new JobSpec("projection-" + UUID.randomUUID(), WorkloadClass.INTERACTIVE, plan, null, null, null, BUILD_SHARE));
+            new JobSpec(
+                "projection-" + UUID.randomUUID(),
+                WorkloadClass.INTERACTIVE,
+                plan,
+                null,
+                null,
+                null,
+                BUILD_SHARE));
     try {
       cancellation.waitFor(job.getCompletion());
     } catch (QueryException failure) {
