@@ -1,11 +1,11 @@
 package io.crossdock.scheduler.admission;
 
-import java.util.ArrayList;
 import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.membership.WorkerRegistry.WorkerStatus;
 import io.crossdock.storage.IoClass;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -81,7 +81,10 @@ public record ClusterBudget(
     long fetchedBytes = 2 * sumCounter.applyAsLong("disk_cache_fetched_bytes");
     return sumCounter.applyAsLong("disk_cache_evicted_bytes") > 0
         ? 1
-        : Math.clamp(sumCounter.applyAsLong("disk_cache_written_bytes") / Math.max(1, fetchedBytes), 1, MAX_LOADED_FACTOR);
+        : Math.clamp(
+            sumCounter.applyAsLong("disk_cache_written_bytes") / Math.max(1, fetchedBytes),
+            1,
+            MAX_LOADED_FACTOR);
   }
 
   /**
