@@ -1,5 +1,7 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.catalog.ResourceGroup;
+import io.crossdock.plan.CpuShare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -67,6 +69,11 @@ class CheckpointCoordinatorTest {
   private boolean hidesStateFiles;
 
   private boolean stallsSourceTask;
+
+  /** Runs after each timer, before the reports are delivered. */
+  private Runnable timerAction = () -> {};
+
+  private final List<CpuShare> viewShares = new ArrayList<>();
 
   /** The time after each start of the view at which it fails. */
   private long failurePeriodMillis = Long.MAX_VALUE;
@@ -157,7 +164,50 @@ class CheckpointCoordinatorTest {
   }
 
   @Test
-  void retentionIgnoresShortClockStep() {
+  void sinkWaitsForAnAttachedViewOnlyOnce() {
+    runFor(Duration.ofSeconds(10));
+    long startMillis = START_MILLIS + nowMillis;
+    stallView();
+    runFor(Duration.ofSeconds(19));
+    List<Long> commitMillis = listCommitMillisAfter(startMillis);
+    assertThat(commitMillis.getFirst()).isBetween(Attachment.MAX_BUDGET_MILLIS, Attachment.MAX_BUDGET_MILLIS + 2000);
+    assertThat(commitMillis).as("one commit in each later interval of 2 s").hasSizeGreaterThanOrEqualTo(4);
+  }
+
+  @Test
+  void sinkWaitsOnlyBrieflyForANewView() {
+    stallView();
+    runFor(Duration.ofSeconds(6));
+    assertThat(listCommitMillisAfter(START_MILLIS)).containsExactly(1000 + CheckpointSchedule.WAIT_MILLIS, 3000L, 5000L);
+  }
+
+  @Test
+  void viewFollowsTheResourceGroupOfItsOwner() {
+    timerAction =
+        () -> {
+          if (nowMillis > 3000 && log.readSnapshot().list(ResourceGroup.KEYSPACE).isEmpty()) {
+            log.update(transaction -> {
+              transaction.put(ResourceGroup.KEYSPACE, "finance", new ResourceGroup("finance", 3, 0, 0));
+              transaction.put(ResourceGroup.ASSIGNMENTS, "test", new ResourceGroup.Assignment("finance"));
+            });
+          }
+        };
+    runFor(Duration.ofSeconds(10));
+    assertThat(viewShares).containsExactly(CpuShare.DEFAULT, new CpuShare("finance", 3));
+  }
+
+  private void stallView() {
+    timerAction = () -> reports.removeIf(StreamReport.KeyGroupCheckpointed.class::isInstance);
+  }
+
+  private List<Long> listCommitMillisAfter(long startMillis) {
+    return history.getCheckpoints().stream()
+        .map(checkpoint -> checkpoint.summary().endMillis() - startMillis)
+        .filter(millis -> millis > 0)
+        .toList();
+  }
+
+  @Test void retentionIgnoresShortClockStep() {
     runFor(Duration.ofMinutes(1));
     for (Duration offset : List.of(Duration.ofDays(30), Duration.ofDays(-30), Duration.ZERO)) {
       clockOffset = offset;
@@ -376,6 +426,7 @@ class CheckpointCoordinatorTest {
         nowMillis = Math.min(endMillis, coordinator.getDeadlineMillis());
         workers.setRecordMillis(START_MILLIS + nowMillis + kafkaClockOffset.toMillis());
         coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
+ timerAction.run();
         if (nowMillis - viewStartMillis >= failurePeriodMillis) {
           workers.failTask(WORKER, failureState);
         }
@@ -448,6 +499,7 @@ class CheckpointCoordinatorTest {
             .filter(deploy -> deploy.outputs().getFirst().spec().outputId().equals("view"))
             .forEach(deploy -> {
               viewStartMillis = nowMillis;
+ viewShares.add(deploy.outputs().getFirst().cpuShare());
               restoredViewClocks.add(deploy.interval().getNowMicros("view"));
             });
       }
