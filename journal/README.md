@@ -64,6 +64,9 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Memory limits of a statement](memory-limits.md)
 - [Stalled tasks](stalled-tasks.md)
 - [Workers that lack CPU](slow-workers.md)
+- [Splits that queries and workers share](shared-split-blocks.md)
+- [A timed simulation of the scheduler](timed-simulation.md)
+- [Replicas claim work](claims.md)
 - [Skewed joins](skewed-joins.md)
 
 ## Network, disks and caches
@@ -75,6 +78,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Relays for small shuffles](shuffle-relays.md)
 - [Priorities on the network between workers](network-priorities.md)
 - [Sharing the blob store](store-congestion.md)
+- [S3 limits that came from Garage](s3-limits.md)
 - [Checkpoints on a busy blob store](checkpoint-latency.md)
 - [Kafka and S3 as they are operated](real-services.md)
 - [Queries on live data](live-queries.md)
@@ -84,6 +88,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [A shard store that only replicas write](shard-store.md)
 - [Joins and aggregations without a shuffle in each execution](partition-cache.md)
 - [Derived data](derived-data.md)
+- [Projections on shards](projections-on-shards.md)
+- [One input type for scans, and one handler per statement](scan-interface.md)
 - [An independent test of derived data and batch features](batch-feature-test.md)
 
 ## Planning

@@ -2,9 +2,12 @@ package io.crossdock.storage;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.annotations.VisibleForTesting;
+import java.io.Closeable;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 
 /**
  * A cache, a kind of derived data or a rewrite. All are enabled by default. For benchmarks only,
@@ -26,9 +29,6 @@ public enum FeatureFlag {
 
   /** Workers keep copies of repeatedly shuffled tables on disk, bucketed by the shuffle's key. */
   BUCKETED_COPIES,
-
-  /** A second worker holds each bucket of a copy, so that a worker loss causes no scan. */
-  BUCKET_REPLICAS,
 
   /** Workers keep copies of table files sorted by the columns of frequent filters. */
   SORTED_COPIES,
@@ -58,10 +58,17 @@ public enum FeatureFlag {
 
   private static final String PROPERTY_NAME = "crossdock.disabledFeatures";
   private static final Set<FeatureFlag> DISABLED =
-      parseNames(System.getProperty(PROPERTY_NAME, ""));
+      new CopyOnWriteArraySet<>(parseNames(System.getProperty(PROPERTY_NAME, "")));
 
   public boolean isEnabled() {
     return !DISABLED.contains(this);
+  }
+
+  /** Disables the feature in this process until the result is closed. */
+  @VisibleForTesting
+  public Closeable disableTemporarily() {
+    DISABLED.add(this);
+    return () -> DISABLED.remove(this);
   }
 
   /** Parses names such as {@code aggregate_reuse,key_indexes}, in any letter case. */
@@ -85,6 +92,6 @@ public enum FeatureFlag {
 
   /** Returns the disabled features. A node calls this at its start, to reject an unknown name. */
   public static Set<FeatureFlag> getDisabledFeatures() {
-    return DISABLED;
+    return Set.copyOf(DISABLED);
   }
 }

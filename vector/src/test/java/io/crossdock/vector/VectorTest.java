@@ -10,8 +10,10 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,5 +174,24 @@ final class VectorTest {
                   .map(field -> createRandomValue(field.type(), hasNulls, random))
                   .toList());
     };
+  }
+
+  @Test
+  void eachByteOfAStringChangesItsComparisonAndItsTransientWord() {
+    for (int length = 1; length < 100; length++) {
+      BytesVector strings = new BytesVector(DataType.TEXT);
+      strings.appendString("a".repeat(length));
+      strings.appendString("a".repeat(length));
+      for (int index = 0; index < length; index++) {
+        strings.appendString("a".repeat(index) + "b" + "a".repeat(length - index - 1));
+      }
+      Set<Long> words = new HashSet<>();
+      for (int row = 0; row < strings.getSize(); row++) {
+        assertThat(strings.computeDifference(0, strings, row) == 0).isEqualTo(row < 2);
+        words.add(
+            VectorHasher.computeTransientWord(strings.getData(), strings.getStarts()[row], length));
+      }
+      assertThat(words).hasSize(length + 1);
+    }
   }
 }

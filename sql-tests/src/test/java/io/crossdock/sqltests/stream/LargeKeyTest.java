@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.execution.testing.TestRows;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -316,6 +319,37 @@ class LargeKeyTest {
           .isInstanceOfSatisfying(
               QueryException.class,
               e -> assertThat(e.getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+    }
+  }
+
+  @Test
+  void featureFlagsSelectTheGeneralPlans(@TempDir Path directory) throws IOException {
+    checkGeneralPlan(
+        FeatureFlag.SPLIT_EXTREMES,
+        "SELECT k, min(ts), max(d), count(*) FROM " + RECENT + " a GROUP BY k",
+        directory.resolve("extremes"));
+    checkGeneralPlan(
+        FeatureFlag.SESSION_MERGING,
+        "SELECT window_end, count(*) FROM TABLE(SESSION(TABLE x, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY 1",
+        directory.resolve("sessions"));
+  }
+
+  private static void checkGeneralPlan(FeatureFlag flag, String sql, Path directory)
+      throws IOException {
+    try (SimulatedJob job = new SimulatedJob(Files.createDirectory(directory), new Random(0))) {
+      SimulatedOutput rewritten = job.createOutput("rewritten", sql, SimulatedJob.VIEW);
+      SimulatedOutput general;
+      try (Closeable _ = flag.disableTemporarily()) {
+        general = job.createOutput("general", sql, SimulatedJob.VIEW);
+      }
+      for (long step = 0; step < 4; step++) {
+        long micros = SimulatedJob.START_MICROS + step * step * 1_000_000;
+        job.commitStep(
+            Map.of("x", List.of(TestRows.createRow(micros, 1L, "s", step % 2, (double) -step))),
+            new SimulatedOutput.StepTime(micros, SimulatedJob.START_MICROS));
+        IncrementalViewTest.assertSameRows(general.readRows(), job.runQuery(sql), "step " + step);
+      }
+      assertThat(general.countStoredRows()).isNotEqualTo(rewritten.countStoredRows());
     }
   }
 }
