@@ -54,7 +54,7 @@ final class SourceTask extends StreamTask {
   private static final long SPLIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SourceTasks tasks;
-  private final EndOffsetMonitor monitor;
+  
   private final CpuShare cpuShare;
   private final boolean mayJoinOtherTask;
   private final List<Subscription> members;
@@ -83,11 +83,10 @@ final class SourceTask extends StreamTask {
   SourceTask(
       SourceTasks tasks,
       List<Subscription> members,
-      EndOffsetMonitor monitor,
       boolean mayJoinOtherTask) {
     this.tasks = tasks;
     this.members = new ArrayList<>(members);
-    this.monitor = monitor;
+    
     this.mayJoinOtherTask = mayJoinOtherTask;
     cpuShare = selectCpuShare();
   }
@@ -406,7 +405,7 @@ final class SourceTask extends StreamTask {
     long startNanos = System.nanoTime();
     CheckpointInterval next = trigger.barrier().nextInterval();
     EventPipeline pipeline = member.getPipeline();
-    StreamReport.OutputProgress progress = getReader().takeProgress(pipeline, next, monitor);
+    StreamReport.OutputProgress progress = getReader().takeProgress(pipeline, next, tasks.getMonitor(member));
     CompletableFuture<List<StreamReport.AppendedFiles>> files =
         pipeline.getStages().endInterval(member.getSteps());
     member.addAction(() -> {

@@ -59,9 +59,8 @@ final class SourceTasks implements AutoCloseable {
       return;
     }
     Subscription first = members.getFirst();
-    EndOffsetMonitor monitor =
-        monitorsBySourceId.computeIfAbsent(first.getSourceId(), _ -> createMonitor(first));
-    SourceTask task = new SourceTask(this, members, monitor, mayJoinOtherTask);
+    
+    SourceTask task = new SourceTask(this, members, mayJoinOtherTask);
     Entry entry = new Entry(first.getSourceId());
     entries.put(task, entry);
     entry.handle = job.submitTask(WorkloadClass.STREAM, task.getCpuShare(), task);
@@ -89,7 +88,12 @@ final class SourceTasks implements AutoCloseable {
     return received;
   }
 
-  synchronized void setMonitoredPartitions(SourceTask task, Set<Integer> partitionIds) {
+  /** Only a task calls this, because the source's secrets can fail to decrypt. */
+ synchronized EndOffsetMonitor getMonitor(Subscription member) {
+ return monitorsBySourceId.computeIfAbsent(member.getSourceId(), _ -> createMonitor(member));
+ }
+
+ synchronized void setMonitoredPartitions(SourceTask task, Set<Integer> partitionIds) {
     Entry entry = requireNonNull(entries.get(task));
     entry.monitoredPartitionIds = partitionIds;
     if (!isClosed) {
