@@ -1,19 +1,19 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.catalog.ResourceGroup;
-import io.crossdock.plan.CpuShare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.crossdock.metadata.InMemoryMetadataLog;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.Watermark;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
@@ -170,15 +170,19 @@ class CheckpointCoordinatorTest {
     stallView();
     runFor(Duration.ofSeconds(19));
     List<Long> commitMillis = listCommitMillisAfter(startMillis);
-    assertThat(commitMillis.getFirst()).isBetween(Attachment.MAX_BUDGET_MILLIS, Attachment.MAX_BUDGET_MILLIS + 2000);
-    assertThat(commitMillis).as("one commit in each later interval of 2 s").hasSizeGreaterThanOrEqualTo(4);
+    assertThat(commitMillis.getFirst())
+        .isBetween(Attachment.MAX_BUDGET_MILLIS, Attachment.MAX_BUDGET_MILLIS + 2000);
+    assertThat(commitMillis)
+        .as("one commit in each later interval of 2 s")
+        .hasSizeGreaterThanOrEqualTo(4);
   }
 
   @Test
   void sinkWaitsOnlyBrieflyForANewView() {
     stallView();
     runFor(Duration.ofSeconds(6));
-    assertThat(listCommitMillisAfter(START_MILLIS)).containsExactly(1000 + CheckpointSchedule.WAIT_MILLIS, 3000L, 5000L);
+    assertThat(listCommitMillisAfter(START_MILLIS))
+        .containsExactly(1000 + CheckpointSchedule.WAIT_MILLIS, 3000L, 5000L);
   }
 
   @Test
@@ -187,8 +191,10 @@ class CheckpointCoordinatorTest {
         () -> {
           if (nowMillis > 3000 && log.readSnapshot().list(ResourceGroup.KEYSPACE).isEmpty()) {
             log.update(transaction -> {
-              transaction.put(ResourceGroup.KEYSPACE, "finance", new ResourceGroup("finance", 3, 0, 0));
-              transaction.put(ResourceGroup.ASSIGNMENTS, "test", new ResourceGroup.Assignment("finance"));
+              transaction.put(
+                  ResourceGroup.KEYSPACE, "finance", new ResourceGroup("finance", 3, 0, 0));
+              transaction.put(
+                  ResourceGroup.ASSIGNMENTS, "test", new ResourceGroup.Assignment("finance"));
             });
           }
         };
@@ -207,7 +213,8 @@ class CheckpointCoordinatorTest {
         .toList();
   }
 
-  @Test void retentionIgnoresShortClockStep() {
+  @Test
+  void retentionIgnoresShortClockStep() {
     runFor(Duration.ofMinutes(1));
     for (Duration offset : List.of(Duration.ofDays(30), Duration.ofDays(-30), Duration.ZERO)) {
       clockOffset = offset;
@@ -426,7 +433,7 @@ class CheckpointCoordinatorTest {
         nowMillis = Math.min(endMillis, coordinator.getDeadlineMillis());
         workers.setRecordMillis(START_MILLIS + nowMillis + kafkaClockOffset.toMillis());
         coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
- timerAction.run();
+        timerAction.run();
         if (nowMillis - viewStartMillis >= failurePeriodMillis) {
           workers.failTask(WORKER, failureState);
         }
@@ -499,7 +506,7 @@ class CheckpointCoordinatorTest {
             .filter(deploy -> deploy.outputs().getFirst().spec().outputId().equals("view"))
             .forEach(deploy -> {
               viewStartMillis = nowMillis;
- viewShares.add(deploy.outputs().getFirst().cpuShare());
+              viewShares.add(deploy.outputs().getFirst().cpuShare());
               restoredViewClocks.add(deploy.interval().getNowMicros("view"));
             });
       }

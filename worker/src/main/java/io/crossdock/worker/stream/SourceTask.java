@@ -2,7 +2,6 @@ package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.connectors.kafka.EndOffsetMonitor;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.Step;
@@ -54,7 +53,7 @@ final class SourceTask extends StreamTask {
   private static final long SPLIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SourceTasks tasks;
-  
+
   private final CpuShare cpuShare;
   private final boolean mayJoinOtherTask;
   private final List<Subscription> members;
@@ -80,13 +79,10 @@ final class SourceTask extends StreamTask {
   private CompletableFuture<?> splitTimer = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> barrierTimer = CompletableFuture.completedFuture(true);
 
-  SourceTask(
-      SourceTasks tasks,
-      List<Subscription> members,
-      boolean mayJoinOtherTask) {
+  SourceTask(SourceTasks tasks, List<Subscription> members, boolean mayJoinOtherTask) {
     this.tasks = tasks;
     this.members = new ArrayList<>(members);
-    
+
     this.mayJoinOtherTask = mayJoinOtherTask;
     cpuShare = selectCpuShare();
   }
@@ -405,7 +401,8 @@ final class SourceTask extends StreamTask {
     long startNanos = System.nanoTime();
     CheckpointInterval next = trigger.barrier().nextInterval();
     EventPipeline pipeline = member.getPipeline();
-    StreamReport.OutputProgress progress = getReader().takeProgress(pipeline, next, tasks.getMonitor(member));
+    StreamReport.OutputProgress progress =
+        getReader().takeProgress(pipeline, next, tasks.getMonitor(member));
     CompletableFuture<List<StreamReport.AppendedFiles>> files =
         pipeline.getStages().endInterval(member.getSteps());
     member.addAction(() -> {

@@ -59,7 +59,7 @@ final class SourceTasks implements AutoCloseable {
       return;
     }
     Subscription first = members.getFirst();
-    
+
     SourceTask task = new SourceTask(this, members, mayJoinOtherTask);
     Entry entry = new Entry(first.getSourceId());
     entries.put(task, entry);
@@ -89,11 +89,11 @@ final class SourceTasks implements AutoCloseable {
   }
 
   /** Only a task calls this, because the source's secrets can fail to decrypt. */
- synchronized EndOffsetMonitor getMonitor(Subscription member) {
- return monitorsBySourceId.computeIfAbsent(member.getSourceId(), _ -> createMonitor(member));
- }
+  synchronized EndOffsetMonitor getMonitor(Subscription member) {
+    return monitorsBySourceId.computeIfAbsent(member.getSourceId(), _ -> createMonitor(member));
+  }
 
- synchronized void setMonitoredPartitions(SourceTask task, Set<Integer> partitionIds) {
+  synchronized void setMonitoredPartitions(SourceTask task, Set<Integer> partitionIds) {
     Entry entry = requireNonNull(entries.get(task));
     entry.monitoredPartitionIds = partitionIds;
     if (!isClosed) {
