@@ -59,9 +59,8 @@ final class SourceTasks implements AutoCloseable {
       return;
     }
     Subscription first = members.getFirst();
-    EndOffsetMonitor monitor =
-        monitorsBySourceId.computeIfAbsent(first.getSourceId(), _ -> createMonitor(first));
-    SourceTask task = new SourceTask(this, members, monitor, mayJoinOtherTask);
+
+    SourceTask task = new SourceTask(this, members, mayJoinOtherTask);
     Entry entry = new Entry(first.getSourceId());
     entries.put(task, entry);
     entry.handle = job.submitTask(WorkloadClass.STREAM, task.getCpuShare(), task);
@@ -87,6 +86,11 @@ final class SourceTasks implements AutoCloseable {
     List<Subscription> received = List.copyOf(inbox);
     inbox.clear();
     return received;
+  }
+
+  /** Only a task calls this, because the source's secrets can fail to decrypt. */
+  synchronized EndOffsetMonitor getMonitor(Subscription member) {
+    return monitorsBySourceId.computeIfAbsent(member.getSourceId(), _ -> createMonitor(member));
   }
 
   synchronized void setMonitoredPartitions(SourceTask task, Set<Integer> partitionIds) {
