@@ -1,16 +1,24 @@
 package io.crossdock.sqltests.differential;
 
-import java.util.Locale;
-import java.util.SplittableRandom;
-import java.util.Random;
 import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.SplittableRandom;
+
 /**
  * Generates one query with a join that is not a plain equality, or whose inputs are skewed and
  * correlated, so that their estimates are wrong.
  */
 final class JoinFormGenerator {
   private static final List<ValueType> KEY_TYPES =
-      List.of(ValueType.INTEGER, ValueType.BIGINT, ValueType.NUMERIC, ValueType.DOUBLE, ValueType.TEXT, ValueType.DATE, ValueType.TIMESTAMP);
+      List.of(
+          ValueType.INTEGER,
+          ValueType.BIGINT,
+          ValueType.NUMERIC,
+          ValueType.DOUBLE,
+          ValueType.TEXT,
+          ValueType.DATE,
+          ValueType.TIMESTAMP);
 
   private final Random random;
   private final ExpressionGenerator expressions;
@@ -39,8 +47,15 @@ final class JoinFormGenerator {
     String rows =
         "FROM %s b WHERE b.%s %s a.%s AND b.%s %s%s a.%s AND %s"
             .formatted(
-                pickTable(), key, pickOne("=", "=", "IS NOT DISTINCT FROM"), key, time,
-                isEarlier ? "<" : ">", pickOne("", "="), time, createCondition("b"));
+                pickTable(),
+                key,
+                pickOne("=", "=", "IS NOT DISTINCT FROM"),
+                key,
+                time,
+                isEarlier ? "<" : ">",
+                pickOne("", "="),
+                time,
+                createCondition("b"));
     // The opposite direction selects the farthest row.
     boolean isDescending = isEarlier != (random.nextInt(5) == 0);
     String firstRow =
@@ -48,7 +63,9 @@ final class JoinFormGenerator {
             .formatted(rows, time, isDescending ? "DESC" : "ASC", pickOne("ASC", "DESC"));
     return switch (random.nextInt(4)) {
           case 0 -> "SELECT a.k, (%s) FROM medium a".formatted(firstRow);
-          case 1 -> "SELECT a.k, (SELECT %s(b.%s) %s) FROM medium a".formatted(isDescending ? "max" : "min", time, rows);
+          case 1 ->
+              "SELECT a.k, (SELECT %s(b.%s) %s) FROM medium a"
+                  .formatted(isDescending ? "max" : "min", time, rows);
           default ->
               "SELECT a.k, n.k FROM medium a %s JOIN LATERAL (%s) n ON %s"
                   .formatted(pickOne("INNER", "LEFT"), firstRow, pickOne("true", "n.k > 20"));
@@ -74,15 +91,20 @@ final class JoinFormGenerator {
     String right = input.formatted(pickTable()) + " b";
     String filter = "(%s) AND %s".formatted(condition, createCondition(pickOne("a", "b")));
     return random.nextInt(4) == 0
-        ? "SELECT a.k FROM %s WHERE %s (SELECT FROM %s WHERE %s) ORDER BY 1".formatted(left, pickOne("EXISTS", "NOT EXISTS"), right, filter)
+        ? "SELECT a.k FROM %s WHERE %s (SELECT FROM %s WHERE %s) ORDER BY 1"
+            .formatted(left, pickOne("EXISTS", "NOT EXISTS"), right, filter)
         : "SELECT a.k, count(*), sum(b.k) FROM %s %s JOIN %s ON %s GROUP BY 1 ORDER BY 1"
             .formatted(left, pickOne("INNER", "INNER", "LEFT", "RIGHT"), right, filter);
   }
 
-  /** The filters and the join with the first row of {@code tiny} keep most rows of {@code skewed}. */
+  /**
+   * The filters and the join with the first row of {@code tiny} keep most rows of {@code skewed}.
+   */
   private String createSkewedQuery() {
     String filter =
-        pickOne("s.c_integer = 1 AND s.c_bigint = 1 AND s.c_text = 'a'", "s.c_bigint - 1 IN (SELECT k FROM tiny WHERE k * 2 = 0)");
+        pickOne(
+            "s.c_integer = 1 AND s.c_bigint = 1 AND s.c_text = 'a'",
+            "s.c_bigint - 1 IN (SELECT k FROM tiny WHERE k * 2 = 0)");
     return pickOne(
             "SELECT a.c_integer, count(*), sum(s.k) FROM large a JOIN skewed s ON a.k = s.k WHERE %s AND %s GROUP BY 1 ORDER BY 1",
             "SELECT a.k, count(*), min(s.c_text) FROM skewed s, large a WHERE a.k = s.k + 1 AND %s AND %s GROUP BY 1 ORDER BY 1")

@@ -29,8 +29,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Compares seeded random queries and scripts with PostgreSQL. The system properties {@code
- * differential.seed}, {@code .queries}, {@code .joins}, {@code .scripts} and {@code .threads} scale it up. On a
- * cluster of processes, {@code differential.kills=true} also kills and restarts workers meanwhile.
+ * differential.seed}, {@code .queries}, {@code .joins}, {@code .scripts} and {@code .threads} scale
+ * it up. On a cluster of processes, {@code differential.kills=true} also kills and restarts workers
+ * meanwhile.
  */
 class RandomQueryDifferentialTest {
   private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
@@ -111,7 +112,11 @@ class RandomQueryDifferentialTest {
     }
     System.out.printf(
         "Compared %d results and %d errors of %d random queries; %d differ; rewrites: %s%n",
-        comparedCount.get(), rejectedCount.get(), QUERY_COUNT + JOIN_QUERY_COUNT, differences.size(), rewriteCounts);
+        comparedCount.get(),
+        rejectedCount.get(),
+        QUERY_COUNT + JOIN_QUERY_COUNT,
+        differences.size(),
+        rewriteCounts);
     System.out.println(scripts.formatCounts());
     assertThat(
             differences.stream()
@@ -169,9 +174,11 @@ class RandomQueryDifferentialTest {
       boolean targetsJoins = seed >= FIRST_SEED + QUERY_COUNT;
       boolean targetsRewrites = targetsJoins || seed / SIZE_FACTORS.size() % 3 == 2;
       String sql =
-          (targetsJoins ? new JoinFormGenerator(seed).createQuery() : targetsRewrites
-                  ? new RewriteQueryGenerator(seed).createQuery()
-                  : new QueryGenerator(seed).createQuery())
+          (targetsJoins
+                  ? new JoinFormGenerator(seed).createQuery()
+                  : targetsRewrites
+                      ? new RewriteQueryGenerator(seed).createQuery()
+                      : new QueryGenerator(seed).createQuery())
               + " LIMIT "
               + MAX_RESULT_ROWS;
       Outcome expected =

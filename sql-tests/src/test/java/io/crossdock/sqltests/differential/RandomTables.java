@@ -63,11 +63,14 @@ final class RandomTables {
     createSkewedTable(pair);
   }
 
-  /** Nine in ten rows have the same values in three columns, and its files have deletion vectors. */
+  /**
+   * Nine in ten rows have the same values in three columns, and its files have deletion vectors.
+   */
   private static void createSkewedTable(DatabasePair pair) throws SQLException {
     createTable(pair, "skewed");
     DatabasePair.executeSql(
-        pair.crossdock(), "ALTER TABLE skewed SET (sorted_by = 'k', update_mode = 'merge-on-read')");
+        pair.crossdock(),
+        "ALTER TABLE skewed SET (sorted_by = 'k', update_mode = 'merge-on-read')");
     pair.executeSql("INSERT INTO skewed SELECT * FROM large WHERE k < 3000");
     pair.executeSql("UPDATE skewed SET c_integer = 1, c_bigint = 1, c_text = 'a' WHERE k % 10 > 0");
     pair.executeSql("DELETE FROM skewed WHERE k % 97 = 3");

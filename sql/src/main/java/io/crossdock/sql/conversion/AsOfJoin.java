@@ -1,26 +1,21 @@
 package io.crossdock.sql.conversion;
 
-import io.crossdock.sql.decorrelation.NearestRows;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Comparison;
-import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.decorrelation.LogicalNodes;
-import io.crossdock.vector.DataType;
+import io.crossdock.sql.decorrelation.NearestRows;
 import io.crossdock.vector.QueryException;
-import io.crossdock.vector.ScalarValue;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Plans {@code ASOF JOIN} as a range join. A window function gives each right row the next time of
@@ -65,7 +60,11 @@ final class AsOfJoin {
             nextTime, "lead", List.of(rightTime), null, false, LogicalNodes.DEFAULT_FRAME));
     PlanNode ranges =
         NearestRows.addRange(
-            builder.getNode(), new Comparison(operator, leftTime, rightTime), nextTime, joinConjuncts, context.ids);
+            builder.getNode(),
+            new Comparison(operator, leftTime, rightTime),
+            nextTime,
+            joinConjuncts,
+            context.ids);
     return context.decorrelator.createJoin(type, left, ranges, joinConjuncts, null);
   }
 

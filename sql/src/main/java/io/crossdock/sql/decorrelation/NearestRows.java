@@ -1,24 +1,25 @@
 package io.crossdock.sql.decorrelation;
 
-import java.math.BigDecimal;
-import io.crossdock.plan.ComparisonOperator;
-import java.util.List;
-import io.crossdock.plan.SortKey;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.IdAllocator;
-import io.crossdock.vector.ScalarValue;
-import java.util.Set;
-import java.util.ArrayList;
-import io.crossdock.vector.DataType;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.WindowCall;
-import io.crossdock.plan.Expressions;
-import io.crossdock.plan.AggregateCall;
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.WindowCall;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the row of a key that is nearest to an outer time, without visiting the key's other rows. A
  * window function gives each row the next time of its key, and the row matches the outer times
@@ -32,8 +33,8 @@ public final class NearestRows {
   }
 
   /**
-   * Returns an equivalent of {@code subquery} in which {@code ORDER BY ... LIMIT 1}, {@code max} and
-   * {@code min} over the rows before or after an outer time read only the nearest row.
+   * Returns an equivalent of {@code subquery} in which {@code ORDER BY ... LIMIT 1}, {@code max}
+   * and {@code min} over the rows before or after an outer time read only the nearest row.
    */
   PlanNode rewritePlan(PlanNode subquery) {
     PlanNode result = null;
@@ -47,7 +48,8 @@ public final class NearestRows {
           (call.name().equals("max") || call.name().equals("min"))
                   && call.filter() == null
                   && call.arguments().getFirst() instanceof Column time
-              ? selectFirstRow(aggregate.input(), List.of(new SortKey(time, call.name().equals("min"), false)))
+              ? selectFirstRow(
+                  aggregate.input(), List.of(new SortKey(time, call.name().equals("min"), false)))
               : null;
       result = input == null ? null : aggregate.mapInputs(_ -> input);
     } else if (subquery instanceof PlanNode.Project || subquery instanceof PlanNode.Aggregate) {
@@ -102,7 +104,8 @@ public final class NearestRows {
     List<PlanNode.Assignment> keys = new ArrayList<>();
     List<Comparison> inequalities = new ArrayList<>();
     for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
-      if (innerColumns.containsAll(Expressions.findColumns(conjunct)) && !FunctionRegistry.canFail(conjunct)) {
+      if (innerColumns.containsAll(Expressions.findColumns(conjunct))
+          && !FunctionRegistry.canFail(conjunct)) {
         innerConjuncts.add(conjunct);
         continue;
       }
@@ -133,13 +136,21 @@ public final class NearestRows {
             LogicalNodes.appendColumns(LogicalNodes.addFilter(rows, innerConjuncts), keys),
             keys.stream().map(PlanNode.Assignment::column).toList(),
             order,
-            List.of(new WindowCall(nextTime, "lag", List.of(time.column()), null, false, LogicalNodes.DEFAULT_FRAME)));
+            List.of(
+                new WindowCall(
+                    nextTime,
+                    "lag",
+                    List.of(time.column()),
+                    null,
+                    false,
+                    LogicalNodes.DEFAULT_FRAME)));
     PlanNode ranges = addRange(window, inequalities.getFirst(), nextTime, correlations, ids);
     return LogicalNodes.addFilter(ranges, correlations);
   }
 
   /** Returns a comparison of an outer value with an inner one that cannot fail, or null. */
-  private static @Nullable Comparison orientComparison(Expression conjunct, Set<Column> innerColumns) {
+  private static @Nullable Comparison orientComparison(
+      Expression conjunct, Set<Column> innerColumns) {
     if (!(conjunct instanceof Comparison written)) {
       return null;
     }
@@ -157,14 +168,18 @@ public final class NearestRows {
   }
 
   /**
-   * Adds to {@code conjuncts} the conditions that select the nearest of {@code rows}, and returns the
-   * rows with the columns that those read.
+   * Adds to {@code conjuncts} the conditions that select the nearest of {@code rows}, and returns
+   * the rows with the columns that those read.
    *
    * @param inequality compares the outer time, on its left, with the time of a row
    * @param nextTime the time of the next nearer row; NULL if there is none
    */
   public static PlanNode addRange(
-      PlanNode rows, Comparison inequality, Column nextTime, List<Expression> conjuncts, IdAllocator ids) {
+      PlanNode rows,
+      Comparison inequality,
+      Column nextTime,
+      List<Expression> conjuncts,
+      IdAllocator ids) {
     boolean isAscending = inequality.operator().matchesOrder(1);
     PlanNode ranges = rows;
     conjuncts.add(inequality);
@@ -172,7 +187,8 @@ public final class NearestRows {
     if (extreme != null) {
       // The next condition implies this one, but a join indexes no inequality under OR.
       Column end = ids.createColumn(nextTime.name(), nextTime.type());
-      ranges = LogicalNodes.appendColumn(rows, end, new Expression.Coalesce(List.of(nextTime, extreme)));
+      ranges =
+          LogicalNodes.appendColumn(rows, end, new Expression.Coalesce(List.of(nextTime, extreme)));
       conjuncts.add(
           new Comparison(
               isAscending ? ComparisonOperator.LESS_OR_EQUAL : ComparisonOperator.GREATER_OR_EQUAL,
@@ -183,7 +199,8 @@ public final class NearestRows {
         new Expression.Or(
             List.of(
                 new Expression.IsNull(nextTime),
-                new Expression.Not(new Comparison(inequality.operator(), inequality.left(), nextTime)))));
+                new Expression.Not(
+                    new Comparison(inequality.operator(), inequality.left(), nextTime)))));
     return ranges;
   }
 

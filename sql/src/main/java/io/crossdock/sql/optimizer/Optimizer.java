@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.sql.optimizer.join.HiddenKeyRewriter;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -13,6 +12,7 @@ import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
 import io.crossdock.sql.optimizer.cost.FilterSampler;
 import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.sql.optimizer.join.HiddenKeyRewriter;
 import io.crossdock.sql.optimizer.join.JoinPlanner;
 import io.crossdock.sql.optimizer.join.RangeJoinPartitioner;
 import io.crossdock.sql.optimizer.rule.AggregationPushdown;

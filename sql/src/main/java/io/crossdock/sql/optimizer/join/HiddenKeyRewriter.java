@@ -1,25 +1,26 @@
 package io.crossdock.sql.optimizer.join;
 
-import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.plan.JoinType;
-import io.crossdock.plan.ComparisonOperator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.IdAllocator;
-import io.crossdock.vector.ScalarValue;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import io.crossdock.vector.DataType;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
-import io.crossdock.plan.Expressions;
-import java.util.stream.Collectors;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Comparison;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Join;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Turns joins whose equalities are hidden in an {@code OR} or an array into hash joins. */
 public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAllocator) {
   /** With a smaller input, testing every pair costs no more than the copies of the other input. */
@@ -28,8 +29,8 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
   private static final int MAX_TERM_COUNT = 6;
 
   /**
-   * Replaces {@code a = b OR (a IS NULL AND b IS NULL)} in the conditions of joins, so that the join
-   * order takes it for a key. A mark join is skipped, because it tells NULL from false.
+   * Replaces {@code a = b OR (a IS NULL AND b IS NULL)} in the conditions of joins, so that the
+   * join order takes it for a key. A mark join is skipped, because it tells NULL from false.
    */
   public static PlanNode replaceNullSafeEqualities(PlanNode plan) {
     PlanNode node = Plans.mapChangedInputs(plan, HiddenKeyRewriter::replaceNullSafeEqualities);
@@ -37,23 +38,40 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
       return node;
     }
     List<Expression> conjuncts = Expressions.splitConjuncts(join.filter());
-    List<Expression> replaced = conjuncts.stream().map(HiddenKeyRewriter::replaceNullSafeEquality).toList();
+    List<Expression> replaced =
+        conjuncts.stream().map(HiddenKeyRewriter::replaceNullSafeEquality).toList();
     return replaced.equals(conjuncts)
         ? node
-        : new Join(join.type(), join.left(), join.right(), join.keys(), Expressions.combineConjuncts(replaced), null, join.outputs(), join.isBroadcast());
+        : new Join(
+            join.type(),
+            join.left(),
+            join.right(),
+            join.keys(),
+            Expressions.combineConjuncts(replaced),
+            null,
+            join.outputs(),
+            join.isBroadcast());
   }
 
   private static Expression replaceNullSafeEquality(Expression conjunct) {
     if (conjunct instanceof Expression.Or(List<Expression> terms) && terms.size() == 2) {
       for (int index = 0; index < 2; index++) {
-        if (terms.get(index) instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
+        if (terms.get(index)
+                instanceof
+                Comparison(ComparisonOperator operator, Expression left, Expression right)
             && operator == ComparisonOperator.EQUAL
             && !left.type().isNested()
             && FunctionRegistry.isDeterministic(conjunct)
             && Expressions.splitConjuncts(terms.get(1 - index)).stream()
-                .map(test -> test instanceof Expression.IsNull(Expression operand) ? new Expression.IsNull(removeCast(operand)) : test)
+                .map(test ->
+                    test instanceof Expression.IsNull(Expression operand)
+                        ? new Expression.IsNull(removeCast(operand))
+                        : test)
                 .collect(Collectors.toSet())
-                .equals(Stream.of(left, right).map(operand -> new Expression.IsNull(removeCast(operand))).collect(Collectors.toSet()))) {
+                .equals(
+                    Stream.of(left, right)
+                        .map(operand -> new Expression.IsNull(removeCast(operand)))
+                        .collect(Collectors.toSet()))) {
           return new Comparison(ComparisonOperator.NOT_DISTINCT, left, right);
         }
       }
@@ -63,7 +81,9 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
 
   /** A number stays NULL, or not NULL, as another number. */
   private static Expression removeCast(Expression value) {
-    return value instanceof Expression.Cast cast && cast.operand().type().isNumber() && cast.type().isNumber()
+    return value instanceof Expression.Cast cast
+            && cast.operand().type().isNumber()
+            && cast.type().isNumber()
         ? cast.operand()
         : value;
   }
@@ -75,13 +95,15 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
         || !join.keys().isEmpty()
         || join.filter() == null
         || !FunctionRegistry.isDeterministic(join.filter())
-        || join.getInputs().stream().anyMatch(input -> estimator.getRowCount(input) < MIN_INPUT_ROW_COUNT)) {
+        || join.getInputs().stream()
+            .anyMatch(input -> estimator.getRowCount(input) < MIN_INPUT_ROW_COUNT)) {
       return node;
     }
     for (Expression conjunct : Expressions.splitConjuncts(join.filter())) {
       PlanNode result =
           switch (conjunct) {
-            case Expression.Or or when join.type() == JoinType.INNER -> expandTerms(join, or.terms());
+            case Expression.Or or when join.type() == JoinType.INNER ->
+                expandTerms(join, or.terms());
             case Expression.Call call when call.name().equals("= any") ->
                 unnestArray(join, call.arguments().getFirst(), call.arguments().getLast());
             default -> null;
@@ -104,7 +126,9 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
           case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> isArrayLeft;
           case FULL, MARK -> false;
         };
-    if (!isSupported || value.type().isNested() || !value.type().equals(array.type().getElementType())) {
+    if (!isSupported
+        || value.type().isNested()
+        || !value.type().equals(array.type().getElementType())) {
       return null;
     }
     PlanNode arrays = isArrayRight ? join.right() : join.left();
@@ -116,7 +140,9 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
             new Comparison(
                 ComparisonOperator.EQUAL,
                 position,
-                new Expression.Cast(FunctionRegistry.createCall("array_position", List.of(array, element)), DataType.BIGINT)));
+                new Expression.Cast(
+                    FunctionRegistry.createCall("array_position", List.of(array, element)),
+                    DataType.BIGINT)));
     estimator.putEstimate(elements, estimator.getEstimate(elements.getInputs().getFirst()));
     return createJoin(
         join,
@@ -126,8 +152,8 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
   }
 
   /**
-   * Repeats each row of both inputs for each term, with that term's key. A pair is returned only for
-   * the first term that it satisfies.
+   * Repeats each row of both inputs for each term, with that term's key. A pair is returned only
+   * for the first term that it satisfies.
    */
   private @Nullable PlanNode expandTerms(Join join, List<Expression> terms) {
     List<Expression> leftKeys = new ArrayList<>();
@@ -136,12 +162,21 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
       Comparison equality =
           Expressions.splitConjuncts(term).stream()
               .flatMap(conjunct ->
-                  conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
+                  conjunct
+                              instanceof
+                              Comparison(
+                                  ComparisonOperator operator,
+                                  Expression left,
+                                  Expression right)
                           && operator == ComparisonOperator.EQUAL
                           && !left.type().isNested()
-                      ? Stream.of(new Comparison(operator, left, right), new Comparison(operator, right, left))
+                      ? Stream.of(
+                          new Comparison(operator, left, right),
+                          new Comparison(operator, right, left))
                       : Stream.empty())
-              .filter(candidate -> canComputeKey(candidate.left(), join.left()) && canComputeKey(candidate.right(), join.right()))
+              .filter(candidate ->
+                  canComputeKey(candidate.left(), join.left())
+                      && canComputeKey(candidate.right(), join.right()))
               .findFirst()
               .orElse(null);
       if (equality == null || terms.size() > MAX_TERM_COUNT) {
@@ -156,11 +191,15 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
     PlanNode right = repeatRows(join.right(), rightKeys, rightColumns);
     List<Expression> conjuncts = new ArrayList<>();
     for (int index = 0; index < leftColumns.size(); index++) {
-      conjuncts.add(new Comparison(ComparisonOperator.NOT_DISTINCT, leftColumns.get(index), rightColumns.get(index)));
+      conjuncts.add(
+          new Comparison(
+              ComparisonOperator.NOT_DISTINCT, leftColumns.get(index), rightColumns.get(index)));
     }
     Expression firstTermIndex =
         new Expression.Case(
-            IntStream.range(0, terms.size()).mapToObj(index -> new Expression.When(terms.get(index), createIndex(index))).toList(),
+            IntStream.range(0, terms.size())
+                .mapToObj(index -> new Expression.When(terms.get(index), createIndex(index)))
+                .toList(),
             createIndex(-1));
     return createJoin(
         join,
@@ -176,11 +215,14 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
    */
   private PlanNode repeatRows(PlanNode input, List<Expression> keys, List<Column> keyColumns) {
     Column keyIndex = idAllocator.createColumn("term_index", DataType.INTEGER);
-    List<ScalarValue> indexes = IntStream.range(0, keys.size()).mapToObj(index -> createIndex(index).value()).toList();
+    List<ScalarValue> indexes =
+        IntStream.range(0, keys.size()).mapToObj(index -> createIndex(index).value()).toList();
     PlanNode repeated =
         new PlanNode.Unnest(
             input,
-            List.of(new Expression.Literal(DataType.ofArray(DataType.INTEGER), new ScalarValue.ListValue(indexes))),
+            List.of(
+                new Expression.Literal(
+                    DataType.ofArray(DataType.INTEGER), new ScalarValue.ListValue(indexes))),
             List.of(keyIndex),
             null,
             false);
@@ -189,28 +231,46 @@ public record HiddenKeyRewriter(CardinalityEstimator estimator, IdAllocator idAl
     List<Expression> hasKey = new ArrayList<>();
     for (Expression key : keys) {
       Column column = idAllocator.createColumn("key", key.type());
-      Expression isOwnRow = new Comparison(ComparisonOperator.EQUAL, keyIndex, createIndex(assignments.size()));
+      Expression isOwnRow =
+          new Comparison(ComparisonOperator.EQUAL, keyIndex, createIndex(assignments.size()));
       assignments.add(new PlanNode.Assignment(column, Expressions.selectIf(isOwnRow, key)));
       hasKey.add(new Expression.Not(new Expression.IsNull(column)));
       keyColumns.add(column);
     }
-    PlanNode rows = new PlanNode.Filter(Plans.addColumns(repeated, assignments), new Expression.Or(hasKey));
-    estimator.putEstimate(rows, estimator.getEstimate(input).withRowCount(keys.size() * estimator.getRowCount(input)));
+    PlanNode rows =
+        new PlanNode.Filter(Plans.addColumns(repeated, assignments), new Expression.Or(hasKey));
+    estimator.putEstimate(
+        rows,
+        estimator.getEstimate(input).withRowCount(keys.size() * estimator.getRowCount(input)));
     return rows;
   }
 
   /** The filter of {@code join} stays, and precedes {@code residuals}, which it can guard. */
   private PlanNode createJoin(
-      Join join, PlanNode left, PlanNode right, List<Expression> equalities, Expression... residuals) {
+      Join join,
+      PlanNode left,
+      PlanNode right,
+      List<Expression> equalities,
+      Expression... residuals) {
     Join keyed =
         new JoinKeyExtractor(idAllocator)
             .createJoin(
                 join.type(),
                 left,
                 right,
-                Stream.of(equalities, Expressions.splitConjuncts(join.filter()), List.of(residuals)).flatMap(List::stream).toList(),
+                Stream.of(equalities, Expressions.splitConjuncts(join.filter()), List.of(residuals))
+                    .flatMap(List::stream)
+                    .toList(),
                 null);
-    return new Join(keyed.type(), keyed.left(), keyed.right(), keyed.keys(), keyed.filter(), null, join.outputs(), false);
+    return new Join(
+        keyed.type(),
+        keyed.left(),
+        keyed.right(),
+        keyed.keys(),
+        keyed.filter(),
+        null,
+        join.outputs(),
+        false);
   }
 
   /** A key is computed for all rows, also for those that the condition would not reach. */
