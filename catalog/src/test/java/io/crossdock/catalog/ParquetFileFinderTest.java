@@ -76,6 +76,10 @@ class ParquetFileFinderTest {
                               file.location()
                                   .startsWith(arguments[0].toString().replaceFirst("/?$", "/")))
                           .toList();
+                  case "listByPrefix" ->
+                      OBJECTS.stream()
+                          .filter(file -> file.location().startsWith("" + arguments[0] + arguments[1]))
+                          .toList();
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
     return new ParquetFileFinder(store)

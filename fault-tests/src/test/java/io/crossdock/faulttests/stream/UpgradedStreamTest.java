@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.stream;
 
+import java.util.function.IntPredicate;
 import static io.crossdock.faulttests.stream.ReleaseArchives.checkArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -149,7 +150,7 @@ class UpgradedStreamTest {
     for (List<String> view : views) {
       fixture.assertRows("SELECT reason FROM %s_errors".formatted(view.get(0)));
       List<String> calls = ("key\n" + view.get(2)).lines().toList();
-      findDifferences(fixture, view.get(0), queryRewriter.apply(removeInvalidPath(view.get(1))))
+      findDifferences(fixture, view.get(0), queryRewriter.apply(removeInvalidPath(view.get(1))), column -> calls.get(column).startsWith("approx_percentile("))
           .forEach((column, difference) -> {
             if (callFilter.test(calls.get(column))) {
               differences.add(
@@ -165,7 +166,7 @@ class UpgradedStreamTest {
         "WAIT FOR JOB unfinished",
         "EXECUTE JOB nightly FOR TIMESTAMP '2026-03-15 00:00'",
         "WAIT FOR JOB nightly");
-    assertThat(findDifferences(fixture, "run_results", "SELECT * FROM run_query")).isEmpty();
+    assertThat(findDifferences(fixture, "run_results", "SELECT * FROM run_query", _ -> false)).isEmpty();
     fixture.assertRows("SELECT day FROM processed_days WHERE day < '2027-01-01'", "2026-03-15");
   }
 
@@ -192,7 +193,7 @@ class UpgradedStreamTest {
 
   /** Returns a description of each column, by its index, in which a table differs from a query. */
   private static Map<Integer, String> findDifferences(
-      StreamFixture fixture, String tableName, String query) throws SQLException {
+      StreamFixture fixture, String tableName, String query, IntPredicate isPercentile) throws SQLException {
     List<String> scales =
         fixture.queryRows(
             "SELECT CASE WHEN data_type = 'numeric' THEN numeric_scale END FROM information_schema.columns WHERE table_name = '%s' ORDER BY ordinal_position"
@@ -206,7 +207,10 @@ class UpgradedStreamTest {
       for (int column = 0; column < actualRows.get(row).size(); column++) {
         String actual = actualRows.get(row).get(column);
         String expected = expectedRows.get(row).get(column);
-        if (!scales.get(column).equals("null")) {
+        if (isPercentile.test(column)) {
+          actual = truncateDouble(actual);
+          expected = truncateDouble(expected);
+        } else if (!scales.get(column).equals("null")) {
           expected = roundNumbers(expected, Integer.parseInt(scales.get(column)));
         } else if (FIXED_SCALE_ARRAY.matcher(actual).matches()) {
           expected = roundNumbers(expected, 20);
@@ -217,6 +221,13 @@ class UpgradedStreamTest {
       }
     }
     return differences;
+  }
+
+  /** The releases' {@code approx_percentile} kept 9 significant bits of the archived events. */
+  private static String truncateDouble(String text) {
+    return text.equals("null")
+        ? text
+        : Double.toString(Double.longBitsToDouble(Double.doubleToLongBits(Double.parseDouble(text)) & (-1L << 44)));
   }
 
   private static String roundNumbers(String text, int scale) {
