@@ -48,12 +48,14 @@ The last row made medium queries 15% slower, so **the target of 1,000 requests i
 
 The last stage takes 0.1 s. The slow worker's first two minimum grants alone exceed that, and late tasks are found only by a tick of 100 ms.
 
-The mix at other sizes, before and with all three mechanisms. The table is scanned from files, and the cluster is 11 to 18% busy:
+The mix at other sizes, before and with all three mechanisms. The table is scanned from files, and the cluster is 2 to 18% busy:
 
 | Workers × cores; rows per core; queries/s | p95, s | q14: last worker against the median one |
 | --- | --- | --- |
 | 40 × 1; 170 million; 0.1 | 11.6 → 7.2 | 1.26 → 1.08 |
 | 1,000 × 1; 7 million; 2 | 1.17 → 0.79 | 3.0 → 1.7 |
+| 200 × 32; 10 million; 1 | 1.14 → 0.68 | 2.2 → 1.08 |
+| 1,000 × 32; 2 million; 1 | Not run → 0.22 | Not run → 1.25 |
 
 **None of this has been confirmed on separate machines.**
 
@@ -64,6 +66,8 @@ The mix at other sizes, before and with all three mechanisms. The table is scann
 - The first worker of a small stage took shards of workers that had not yet been offered any, so two of four workers ran the whole scan. The first round now grants only a worker's own shards.
 - Each claimed bucket of a projection at first sent its own request to every producer of the shuffled rows: 40 times as many as an ordinary shuffle, by calculation. A request can now name several partitions
   that are not adjacent, and a grant grows with the number of producers.
+- In a trial on 8 machines, 16 long claiming tasks filled a worker's slots, and lookups waited for up to a minute. The simulation has no slots, so it had not shown this.
+  There, admission also delayed medium queries by 19 s for "uncached" files that the load had stored. Its budget now follows the stores' counters; that gain has not been measured.
 - With an eighth of the workers slow, some shards have two slow replicas. Letting a late worker run those first gained little: 1.50 to 1.44 times, together with smaller minimum grants.
   A third worker could read them from a replica, but on these machines a transferred row costs 3.5 times a local one.
 
