@@ -78,7 +78,8 @@ class ParquetFileFinderTest {
                           .toList();
                   case "listByPrefix" ->
                       OBJECTS.stream()
-                          .filter(file -> file.location().startsWith("" + arguments[0] + arguments[1]))
+                          .filter(
+                              file -> file.location().startsWith("" + arguments[0] + arguments[1]))
                           .toList();
                   default -> throw new UnsupportedOperationException(method.getName());
                 });

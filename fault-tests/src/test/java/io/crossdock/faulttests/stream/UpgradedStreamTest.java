@@ -1,6 +1,5 @@
 package io.crossdock.faulttests.stream;
 
-import java.util.function.IntPredicate;
 import static io.crossdock.faulttests.stream.ReleaseArchives.checkArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -150,7 +150,11 @@ class UpgradedStreamTest {
     for (List<String> view : views) {
       fixture.assertRows("SELECT reason FROM %s_errors".formatted(view.get(0)));
       List<String> calls = ("key\n" + view.get(2)).lines().toList();
-      findDifferences(fixture, view.get(0), queryRewriter.apply(removeInvalidPath(view.get(1))), column -> calls.get(column).startsWith("approx_percentile("))
+      findDifferences(
+              fixture,
+              view.get(0),
+              queryRewriter.apply(removeInvalidPath(view.get(1))),
+              column -> calls.get(column).startsWith("approx_percentile("))
           .forEach((column, difference) -> {
             if (callFilter.test(calls.get(column))) {
               differences.add(
@@ -166,7 +170,8 @@ class UpgradedStreamTest {
         "WAIT FOR JOB unfinished",
         "EXECUTE JOB nightly FOR TIMESTAMP '2026-03-15 00:00'",
         "WAIT FOR JOB nightly");
-    assertThat(findDifferences(fixture, "run_results", "SELECT * FROM run_query", _ -> false)).isEmpty();
+    assertThat(findDifferences(fixture, "run_results", "SELECT * FROM run_query", _ -> false))
+        .isEmpty();
     fixture.assertRows("SELECT day FROM processed_days WHERE day < '2027-01-01'", "2026-03-15");
   }
 
@@ -193,7 +198,8 @@ class UpgradedStreamTest {
 
   /** Returns a description of each column, by its index, in which a table differs from a query. */
   private static Map<Integer, String> findDifferences(
-      StreamFixture fixture, String tableName, String query, IntPredicate isPercentile) throws SQLException {
+      StreamFixture fixture, String tableName, String query, IntPredicate isPercentile)
+      throws SQLException {
     List<String> scales =
         fixture.queryRows(
             "SELECT CASE WHEN data_type = 'numeric' THEN numeric_scale END FROM information_schema.columns WHERE table_name = '%s' ORDER BY ordinal_position"
@@ -227,7 +233,9 @@ class UpgradedStreamTest {
   private static String truncateDouble(String text) {
     return text.equals("null")
         ? text
-        : Double.toString(Double.longBitsToDouble(Double.doubleToLongBits(Double.parseDouble(text)) & (-1L << 44)));
+        : Double.toString(
+            Double.longBitsToDouble(
+                Double.doubleToLongBits(Double.parseDouble(text)) & (-1L << 44)));
   }
 
   private static String roundNumbers(String text, int scale) {
