@@ -60,7 +60,7 @@ class RandomGraphTest {
       fixture.executeSql(
           fixture.formatCreateSource(
               "upserts", "upserts", "k BIGINT PRIMARY KEY, v BIGINT", "envelope = 'upsert'"),
-          "CREATE TABLE t0 (k BIGINT, v BIGINT)",
+          "CREATE TABLE t0 (k BIGINT, v BIGINT) WITH (update_mode = 'merge-on-read')",
           "CREATE TABLE t1 (k BIGINT, v BIGINT)");
       for (int round = 0; round < ROUND_COUNT; round++) {
         for (int i = 0; i < STATEMENTS_PER_ROUND; i++) {
