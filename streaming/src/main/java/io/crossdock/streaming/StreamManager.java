@@ -9,6 +9,8 @@ import io.crossdock.metastore.history.StoredErrors;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.JobOwnership;
+import io.crossdock.metastore.staging.BatchLedger;
+import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
@@ -16,9 +18,11 @@ import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StageFiles;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -72,6 +76,8 @@ public final class StreamManager implements StreamService {
   private static final Duration CLIENT_EVICTION_INTERVAL = Duration.ofSeconds(2);
 
   private final MasterContext context;
+  private final StagingService staging;
+  private final Map<JobEpoch, BatchLedger> ledgers = new ConcurrentHashMap<>();
   private final StreamTables tables;
   private final AdminClients adminClients;
   private final TopicInspector topics;
@@ -95,7 +101,8 @@ public final class StreamManager implements StreamService {
   private final AtomicLong outputsVersion = new AtomicLong();
   private volatile boolean closed;
 
-  private StreamManager(MasterContext context) {
+  private StreamManager(MasterContext context, StagingService staging) {
+    this.staging = staging;
     this.context = context;
     SecretCipher cipher = new SecretCipher(context.config().nodeSecret());
     adminClients = new AdminClients(cipher);
@@ -118,8 +125,9 @@ public final class StreamManager implements StreamService {
                 new StoredErrors(context.blobStore(), context.config())));
   }
 
-  public static StreamService start(MasterContext context) {
-    StreamManager manager = new StreamManager(context);
+  public static StreamService start(MasterContext context, StagingService staging) {
+    StreamManager manager = new StreamManager(context, staging);
+    context.transport().registerHandler(StageFiles.class, manager::stageFiles);
     // The clock must also see the steps that precede the first job.
     manager.clockTask.start(
         "stream-clock", CLOCK_INTERVAL, manager.new ClusterEnvironment()::getConfirmedMillis);
@@ -244,6 +252,24 @@ public final class StreamManager implements StreamService {
     return lease.masterName().equals(context.config().name());
   }
 
+  private void stageFiles(StageFiles request, MessageContext origin) {
+    BatchLedger ledger = ledgers.get(request.job());
+    if (ledger == null) {
+      origin.replyFailure(
+          new IllegalStateException("the epoch %s has ended".formatted(request.job())));
+      return;
+    }
+    ledger
+        .stageBatch(origin.getPayload())
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            origin.reply(new StageFiles.Staged());
+          } else {
+            origin.replyFailure(failure);
+          }
+        });
+  }
+
   private void handleLogChange(MetadataSnapshot snapshot) {
     long version = snapshot.getVersion(StreamCatalog.OUTPUTS.name(), null);
     if (outputsVersion.getAndSet(version) != version) {
@@ -260,8 +286,13 @@ public final class StreamManager implements StreamService {
 
   private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
     ClusterEnvironment environment = new ClusterEnvironment();
+    JobEpoch job = new JobEpoch(lease.jobId(), lease.epoch());
+    BatchLedger ledger =
+        new BatchLedger(lease, context.log().getLocalSnapshot().getIndex(), staging::storeBatch);
+    ledgers.put(job, ledger);
     CheckpointCoordinator coordinator =
-        new CheckpointCoordinator(lease, environment, context.log(), tables, executor, history);
+        new CheckpointCoordinator(
+            lease, environment, context.log(), tables, executor, history, ledger);
 
     try {
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED) {
@@ -273,6 +304,8 @@ public final class StreamManager implements StreamService {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      ledgers.remove(job);
     }
   }
 

@@ -11,6 +11,7 @@ import static io.crossdock.faulttests.promises.FaultInjector.Phase.UPLOAD;
 import com.google.common.base.Throwables;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** The fault sequences. Each runs on its own cluster; a seed chooses the nodes and the delays. */
 enum FaultScenario {
@@ -74,6 +75,21 @@ enum FaultScenario {
       faults.isolateNode(faults.chooseFollower(), OUTBOUND, ANY);
       faults.cutLinks(faults.findLeader(), faults.chooseFollower());
       faults.resetLeaderConnections();
+    }
+  },
+
+  STAGED_CHECKPOINTS(1, 1) {
+    @Override
+    void injectFaults(FaultInjector faults) throws Exception {
+      faults.stageCheckpoints();
+      IsolatedNode leader = faults.findLeader();
+      faults.killNode(leader, UPLOAD);
+      faults.destroyNode(faults.findLeader(), UPLOAD);
+      faults.restartWithOldDisk(leader, UPLOAD);
+      faults.corruptStagedFiles(faults.findLeader());
+      faults.pauseNode(faults.chooseFollower(), ANY);
+      faults.destroyWorkersDuringStoreOutage(Duration.ofMinutes(2));
+      faults.restartCluster(UPLOAD, true);
     }
   },
 

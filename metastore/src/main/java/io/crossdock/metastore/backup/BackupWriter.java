@@ -75,10 +75,12 @@ public final class BackupWriter {
           "master_set",
           "pack_groups",
           "placement",
+          "projection_parts",
           "reader_leases",
           "restore",
           "retained_versions",
           "stream_pack_prefixes",
+          "stream_staging_progress",
           "takeover_intents",
           "worker_clocks");
 

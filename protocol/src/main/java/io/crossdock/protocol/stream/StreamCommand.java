@@ -41,6 +41,7 @@ public sealed interface StreamCommand {
    * @param workerIndex the receiver's index in {@code workers}
    * @param packPrefix with a pack id, the directory of the packs of small files; null if there are
    *     none
+   * @param stagesFiles whether files become durable through {@link StageFiles}
    * @param clusterVersion that of the deployment's start
    */
   record Deploy(
@@ -53,6 +54,7 @@ public sealed interface StreamCommand {
       List<OutputState> outputs,
       CheckpointInterval interval,
       @Nullable String packPrefix,
+      boolean stagesFiles,
       int clusterVersion) {
     /** Returns the index of the worker that reads a partition. */
     public int getReaderIndex(String sourceId, int partitionId) {
