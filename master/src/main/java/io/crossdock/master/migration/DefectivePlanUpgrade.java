@@ -17,6 +17,7 @@ import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.stream.CorrectedFunctions;
 import io.crossdock.sql.stream.PlanDefects;
+import io.crossdock.sql.stream.Version5Defects;
 import io.crossdock.streaming.migration.OutdatedColumns;
 import io.crossdock.streaming.migration.OutputUpgrade;
 import io.crossdock.vector.QueryException;
@@ -110,6 +111,7 @@ final class DefectivePlanUpgrade {
                 ? CorrectedFunctions.findDefect(stored)
                     .or(() -> CorrectedFunctions.findLiteralDefect(output.streamSqlTexts()))
                 : Optional.empty())
+        .or(() -> Version5Defects.findDefect(stored, output.streamSqlTexts()))
         .or(() ->
             // The search path is not stored, so a query that plans with any path can be valid.
             errors.size() == searchPaths.size()

@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -240,6 +242,30 @@ class MergeOnReadTest {
       assertThat(runSql(session, "SELECT x FROM counters ORDER BY id"))
           .containsExactly(
               "" + counts.get(0).get(), "" + (counts.get(1).get() + counts.get(2).get()), "0", "0");
+    }
+  }
+
+  @Test
+  void reportsAConflictThatALaterInsertOfTheTransactionFinds() throws Exception {
+    createTable("raced", 1);
+    runSql(session, "CREATE TABLE log (id int); BEGIN; UPDATE raced SET x = 1");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      runSql(other, "BEGIN; UPDATE raced SET x = 2");
+      List<CompletableFuture<Boolean>> releases =
+          Stream.of("worker-1", "worker-2").map(cluster::blockWorkerIo).toList();
+      Future<?> insert =
+          executor.submit(() ->
+              assertSqlState(session, "INSERT INTO log SELECT generate_series(1, 2)", "40001"));
+      try (Session observer = cluster.openSession("master-1")) {
+        while (runSql(observer, "SELECT job_id FROM system.jobs WHERE sql LIKE 'INSERT INTO log%'")
+            .isEmpty()) {
+          Thread.sleep(10);
+        }
+        runSql(other, "COMMIT");
+      } finally {
+        releases.forEach(release -> release.complete(true));
+      }
+      insert.get();
     }
   }
 

@@ -6,6 +6,7 @@ import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.sql.stream.CorrectedFunctions;
 import io.crossdock.sql.stream.PlanDefects;
 import io.crossdock.sql.stream.StreamTarget;
+import io.crossdock.sql.stream.Version5Defects;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Optional;
@@ -143,5 +144,34 @@ class StoredConversionsTest {
                         new DataType.Field("width", DataType.INTEGER),
                         new DataType.Field("height", DataType.INTEGER))))));
     return catalog.planOutput("v", query, target);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          element_at(rates, -1); element_at(rates, 1); element_at
+          to_timestamp(max(rate::float8)); to_timestamp(max(rate)); to_timestamp
+          to_timestamp(sum(rate::float8)); to_timestamp(sqrt(rate::float8)); to_timestamp
+          """)
+  void findsTheCallsThatVersion5ComputedDifferently(
+      String items, String unaffectedItems, String expectedCause) {
+    assertThat(Version5Defects.findDefect(planItems(items), Stream.of()).orElse(""))
+        .contains(expectedCause);
+    assertThat(Version5Defects.findDefect(planItems(unaffectedItems), Stream.of())).isEmpty();
+  }
+
+  @Test
+  void findsAJoinWordThatWasAnAlias() {
+    StreamPlan plan = planItems("rate");
+    assertThat(Version5Defects.findDefect(plan, Stream.of("TABLE a", "FROM a Anti\n JOIN b")))
+        .isPresent();
+    assertThat(Version5Defects.findDefect(plan, Stream.of("FROM a asof LEFT JOIN b"))).isPresent();
+    assertThat(
+            Version5Defects.findDefect(
+                plan, Stream.of("FROM a AS  anti JOIN semi JOIN c, anti JOIN d")))
+        .isEmpty();
   }
 }
