@@ -482,6 +482,7 @@ class SessionTest {
       runSql(
           session, "INSERT INTO small SELECT generate_series(%d, %d)".formatted(first, first + 3));
     }
+    runSql(session, "SET disabled_rewrites = 'bucketed_copies'");
     String query = "SELECT count(*) FROM small a JOIN small b ON a.i = b.i + 50";
     assertThat(runSql(session, "SET size_estimate_factor = 1000000; " + query))
         .containsExactly("SET", "50");
