@@ -81,9 +81,9 @@ class CacheRecoveryTest {
         "five workers hold the shards",
         () ->
             cluster
-                .queryRows(
-                    "SELECT 1 FROM system.shards HAVING count(DISTINCT worker_name) = 5 AND bool_and(role <> 'filling')")
-                .size()
+                    .queryRows(
+                        "SELECT 1 FROM system.shards HAVING count(DISTINCT worker_name) = 5 AND bool_and(role <> 'filling')")
+                    .size()
                 == 1);
     checkSummary();
 
