@@ -72,12 +72,18 @@ final class ShuffleAvoidanceResultTest {
           List.of(
               "DELETE FROM scans WHERE amount = 3",
               "UPDATE parcels SET weight = weight + 1",
-              "INSERT OVERWRITE parcels SELECT id, 100 - weight FROM parcels",
-              "BEGIN; UPDATE parcels SET weight = 1",
-              "ROLLBACK")) {
+              "INSERT OVERWRITE parcels SELECT id, 100 - weight FROM parcels")) {
         executeSql(connection, change);
         runUntilCached(connection, FULL_JOIN);
       }
+      // Uncommitted files enter no projection, and hide the rows of the one that exists.
+      executeSql(connection, "BEGIN; UPDATE parcels SET weight = 1");
+      List<String> expectedRows = queryExpectedRows(connection, FULL_JOIN);
+      for (int execution = 0; execution < 3; execution++) {
+        assertThat(queryRows(connection, FULL_JOIN)).isEqualTo(expectedRows);
+      }
+      executeSql(connection, "ROLLBACK");
+      runUntilCached(connection, FULL_JOIN);
     }
   }
 

@@ -15,10 +15,10 @@ final class BuildSeries {
    * A statement waits if it and the earlier ones that did not would shuffle at least this share of
    * the remaining builds' bytes. That bounds both its delay and the bytes that move twice.
    */
-  private static final double MIN_WAITING_SHARE = 0.25;
+  private static final double MIN_WAITING_SHARE = 0.1;
 
   /** The cost of scanning a row, relative to that of scanning, shuffling and storing it. */
-  private static final double SCAN_SHARE = 0.1;
+  static final double SCAN_SHARE = 0.1;
 
   final List<BucketedCopy.Build> builds;
 

@@ -109,6 +109,10 @@ public final class CopyRequests implements CopyAdvisor {
   @Override
   public void recordDemand(
       PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes) {
+    double scannedBytes =
+        coverage.scannedShare()
+            * catalog.tables.getStatistics(scan.source()).rowCount()
+            * ProjectionPolicy.estimateRowBytes(scan.columns().stream().map(PlanNode.ScanColumn::source).toList());
     demands.put(
         List.of(scan.scanId(), keys),
         new CopyDemand(
@@ -116,7 +120,7 @@ public final class CopyRequests implements CopyAdvisor {
             scan,
             getSourceColumns(scan, keys),
             coverage.copy().partIds(),
-            shuffledBytes * coverage.getUncoveredFraction(),
+            (shuffledBytes + BuildSeries.SCAN_SHARE * scannedBytes) * coverage.getUncoveredFraction(),
             context,
             sizeFactor));
   }

@@ -145,10 +145,10 @@ final class ProjectionPolicyTest {
   void statementWaitsOnceTheShufflesBesideTheBuildsWouldMatter() {
     runScan(0, 100, 0, 1);
     BuildSeries series = new BuildSeries(runScan(0, 100, 0, 1));
-    double tenthBytes = 10_000_000 * ProjectionPolicy.estimateRowBytes(COLUMNS.subList(0, 2));
-    assertThat(series.addStatement(tenthBytes)).isFalse();
-    assertThat(series.addStatement(tenthBytes)).isFalse();
-    assertThat(series.addStatement(tenthBytes)).isTrue();
+    double byteCount = 4_000_000 * ProjectionPolicy.estimateRowBytes(COLUMNS.subList(0, 2));
+    assertThat(series.addStatement(byteCount)).isFalse();
+    assertThat(series.addStatement(byteCount)).isFalse();
+    assertThat(series.addStatement(byteCount)).isTrue();
     assertThat(series.addStatement(0)).isFalse();
   }
 

@@ -45,6 +45,9 @@ public final class CostModel {
   /** Every core reads a bucket of a copy, and a smaller one does not pay a driver's overhead. */
   private static final double MIN_BUCKET_ROW_COUNT = 20_000;
 
+  /** A build shuffles all scanned rows, which this many executions must be able to repay. */
+  private static final int MAX_PAYBACK_EXECUTION_COUNT = 16;
+
   /** A producer copies each row once for up to this many partitions, and otherwise twice. */
   private static final int SINGLE_PASS_PARTITION_COUNT = 64;
 
@@ -138,6 +141,7 @@ public final class CostModel {
   public boolean prefersCopy(double scannedRowCount, InputSize shuffledRows) {
     return shuffledRows.rowCount()
             >= Math.max(SINGLE_TASK_ROW_COUNT, MIN_BUCKET_ROW_COUNT * settings.coreCount())
+        && shuffledRows.rowCount() * MAX_PAYBACK_EXECUTION_COUNT >= scannedRowCount
         && getScanCost(scannedRowCount) < getShuffleCost(shuffledRows);
   }
 
