@@ -10,7 +10,8 @@ import java.util.List;
  * a {@link Reply}: at once, or when the parts that are worth waiting for have been built.
  *
  * @param usedPartIds the parts that the statement can read
- * @param shuffledBytes its work on the rows that those parts lack, as the size of an equally costly shuffle
+ * @param shuffledBytes its work on the rows that those parts lack, as the size of an equally costly
+ *     shuffle
  * @param sizeFactor divides the size of a part; above 1 only in tests
  */
 public record CopyDemand(

@@ -112,7 +112,8 @@ public final class CopyRequests implements CopyAdvisor {
     double scannedBytes =
         coverage.scannedShare()
             * catalog.tables.getStatistics(scan.source()).rowCount()
-            * ProjectionPolicy.estimateRowBytes(scan.columns().stream().map(PlanNode.ScanColumn::source).toList());
+            * ProjectionPolicy.estimateRowBytes(
+                scan.columns().stream().map(PlanNode.ScanColumn::source).toList());
     demands.put(
         List.of(scan.scanId(), keys),
         new CopyDemand(
@@ -120,7 +121,8 @@ public final class CopyRequests implements CopyAdvisor {
             scan,
             getSourceColumns(scan, keys),
             coverage.copy().partIds(),
-            (shuffledBytes + BuildSeries.SCAN_SHARE * scannedBytes) * coverage.getUncoveredFraction(),
+            (shuffledBytes + BuildSeries.SCAN_SHARE * scannedBytes)
+                * coverage.getUncoveredFraction(),
             context,
             sizeFactor));
   }
