@@ -12,6 +12,7 @@ import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
 import io.crossdock.sql.optimizer.cost.FilterSampler;
 import io.crossdock.sql.optimizer.cost.SizeFeedback;
+import io.crossdock.sql.optimizer.join.HiddenKeyRewriter;
 import io.crossdock.sql.optimizer.join.JoinPlanner;
 import io.crossdock.sql.optimizer.join.RangeJoinPartitioner;
 import io.crossdock.sql.optimizer.rule.AggregationPushdown;
@@ -80,6 +81,7 @@ public final class Optimizer {
 
   private DistributedPlan planStages(
       PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
+    feedback.clearChecks();
     FilterSampler sampler =
         settings.isEnabled(Rewrite.FILTER_SAMPLING) && dependsOnEstimates(plan)
             ? new FilterSampler(scanPlanner, context)
@@ -108,6 +110,9 @@ public final class Optimizer {
       PlanNode plan, CardinalityEstimator estimator, StagePlanner stagePlanner) {
     PlanNode result = CatalogRowPruner.prunePlan(pushPredicates(plan), context);
     result = PartialFunctionPullUp.rewritePlan(result);
+    if (settings.isEnabled(Rewrite.HIDDEN_JOIN_KEYS)) {
+      result = HiddenKeyRewriter.replaceNullSafeEqualities(result);
+    }
     if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
       result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
     }
@@ -123,6 +128,9 @@ public final class Optimizer {
               .shareSubplans(result);
     }
     result = planOperators(result, estimator);
+    if (settings.isEnabled(Rewrite.HIDDEN_JOIN_KEYS)) {
+      result = new HiddenKeyRewriter(estimator, idAllocator).rewritePlan(result);
+    }
     CostModel costModel = new CostModel(settings);
     if (settings.isEnabled(Rewrite.PARTITIONED_RANGE_JOIN)) {
       result = new RangeJoinPartitioner(estimator, costModel, idAllocator).rewritePlan(result);

@@ -6,12 +6,14 @@ import com.google.common.reflect.Reflection;
 import io.crossdock.metadata.InMemoryMetadataLog;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.Watermark;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
@@ -67,6 +69,11 @@ class CheckpointCoordinatorTest {
   private boolean hidesStateFiles;
 
   private boolean stallsSourceTask;
+
+  /** Runs after each timer, before the reports are delivered. */
+  private Runnable timerAction = () -> {};
+
+  private final List<CpuShare> viewShares = new ArrayList<>();
 
   /** The time after each start of the view at which it fails. */
   private long failurePeriodMillis = Long.MAX_VALUE;
@@ -154,6 +161,56 @@ class CheckpointCoordinatorTest {
     stallsSourceTask = true;
     runFor(Duration.ofSeconds(30));
     assertThat(history.getLastError()).contains("did not acknowledge");
+  }
+
+  @Test
+  void sinkWaitsForAnAttachedViewOnlyOnce() {
+    runFor(Duration.ofSeconds(10));
+    long startMillis = START_MILLIS + nowMillis;
+    stallView();
+    runFor(Duration.ofSeconds(19));
+    List<Long> commitMillis = listCommitMillisAfter(startMillis);
+    assertThat(commitMillis.getFirst())
+        .isBetween(Attachment.MAX_BUDGET_MILLIS, Attachment.MAX_BUDGET_MILLIS + 2000);
+    assertThat(commitMillis)
+        .as("one commit in each later interval of 2 s")
+        .hasSizeGreaterThanOrEqualTo(4);
+  }
+
+  @Test
+  void sinkWaitsOnlyBrieflyForANewView() {
+    stallView();
+    runFor(Duration.ofSeconds(6));
+    assertThat(listCommitMillisAfter(START_MILLIS))
+        .containsExactly(1000 + CheckpointSchedule.WAIT_MILLIS, 3000L, 5000L);
+  }
+
+  @Test
+  void viewFollowsTheResourceGroupOfItsOwner() {
+    timerAction =
+        () -> {
+          if (nowMillis > 3000 && log.readSnapshot().list(ResourceGroup.KEYSPACE).isEmpty()) {
+            log.update(transaction -> {
+              transaction.put(
+                  ResourceGroup.KEYSPACE, "finance", new ResourceGroup("finance", 3, 0, 0));
+              transaction.put(
+                  ResourceGroup.ASSIGNMENTS, "test", new ResourceGroup.Assignment("finance"));
+            });
+          }
+        };
+    runFor(Duration.ofSeconds(10));
+    assertThat(viewShares).containsExactly(CpuShare.DEFAULT, new CpuShare("finance", 3));
+  }
+
+  private void stallView() {
+    timerAction = () -> reports.removeIf(StreamReport.KeyGroupCheckpointed.class::isInstance);
+  }
+
+  private List<Long> listCommitMillisAfter(long startMillis) {
+    return history.getCheckpoints().stream()
+        .map(checkpoint -> checkpoint.summary().endMillis() - startMillis)
+        .filter(millis -> millis > 0)
+        .toList();
   }
 
   @Test
@@ -376,6 +433,7 @@ class CheckpointCoordinatorTest {
         nowMillis = Math.min(endMillis, coordinator.getDeadlineMillis());
         workers.setRecordMillis(START_MILLIS + nowMillis + kafkaClockOffset.toMillis());
         coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
+        timerAction.run();
         if (nowMillis - viewStartMillis >= failurePeriodMillis) {
           workers.failTask(WORKER, failureState);
         }
@@ -448,6 +506,7 @@ class CheckpointCoordinatorTest {
             .filter(deploy -> deploy.outputs().getFirst().spec().outputId().equals("view"))
             .forEach(deploy -> {
               viewStartMillis = nowMillis;
+              viewShares.add(deploy.outputs().getFirst().cpuShare());
               restoredViewClocks.add(deploy.interval().getNowMicros("view"));
             });
       }
