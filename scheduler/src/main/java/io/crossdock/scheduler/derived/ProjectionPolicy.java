@@ -56,8 +56,8 @@ final class ProjectionPolicy {
   /** No bucket may have more than one core's share of the rows, or a twelfth on a small cluster. */
   private static final int MIN_SHARE_COUNT = 12;
 
-  /** A bucket may exceed that share by a few pages of keys, which are never divided. */
-  private static final long TOLERATED_ROW_COUNT = 16_384;
+  /** A bucket may exceed that share by one page of keys, which is never divided. */
+  private static final long TOLERATED_ROW_COUNT = 4096;
 
   /**
    * One scan of a statement.
