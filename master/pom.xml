@@ -10,7 +10,7 @@
   <description>Sessions, statements, durable jobs, system tables; the master process</description>
 
   <properties>
-    <forkCount>0.22C</forkCount>
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>
