@@ -9,7 +9,8 @@ cd "$(dirname "$0")/.."
 JAVA_HOME=$(bin/crossdock java-home)
 export JAVA_HOME
 log_directory=target/test-logs
-core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+machine_core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+core_count=$machine_core_count
 
 # Prints "class: reason" lines. Surefire's reports have every kind of skip: assumptions, conditions and @Disabled.
 list_skipped_tests() {
@@ -102,7 +103,12 @@ run_unit_and_sql_tests() {
   run_module_tests sql-tests '' "$@" &
   for module in $(list_unit_test_modules); do
     wait_for_job_slot $(((core_count + 2) / 3))
-    run_module_tests "$module" &
+    if [[ $module == master ]]; then
+      # Its classes take longest and mostly wait, so a phase on fewer cores needs no fewer JVMs.
+      run_module_tests master '' "-DforkCount=$(((machine_core_count + 3) / 4))" &
+    else
+      run_module_tests "$module" &
+    fi
   done
   wait
 }
