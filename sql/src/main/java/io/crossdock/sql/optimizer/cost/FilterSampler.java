@@ -95,15 +95,14 @@ public final class FilterSampler {
           .computeIfAbsent(Expressions.findColumns(conjunct), _ -> new ArrayList<>())
           .add(conjunct);
     }
+    // One request for all columns reads them concurrently.
+    List<Column> columns = List.copyOf(Expressions.findColumns(scan.filter()));
+    List<RowBatch> blocks = getSample(scan, columns);
+    int sampledRowCount = blocks.stream().mapToInt(RowBatch::rowCount).sum();
     List<Group> groups = new ArrayList<>();
-    int sampledRowCount = 0;
     for (List<Expression> conjuncts : conjunctsByColumns.values()) {
       Expression predicate = requireNonNull(Expressions.combineConjuncts(conjuncts));
-      List<Column> columns = List.copyOf(Expressions.findColumns(predicate));
-      List<RowBatch> blocks = canEvaluate(predicate) ? getSample(scan, columns) : List.of();
-      List<BitSet> matches = findMatches(predicate, columns, blocks);
-      sampledRowCount =
-          Math.max(sampledRowCount, blocks.stream().mapToInt(RowBatch::rowCount).sum());
+      List<BitSet> matches = canEvaluate(predicate) ? findMatches(predicate, columns, blocks) : List.of();
       groups.add(
           new Group(
               FilterEstimator.getSelectivity(table, predicate),
