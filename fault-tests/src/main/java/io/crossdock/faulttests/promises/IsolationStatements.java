@@ -17,7 +17,7 @@ final class IsolationStatements {
       List.of(
           "CREATE TABLE $replaced (write_id BIGINT, id BIGINT)",
           "CREATE TABLE $increments (write_id BIGINT, id BIGINT)",
-          "CREATE TABLE $counters WITH (partitioning = 'shard', update_mode = 'merge-on-read') AS SELECT id, id %% 3 AS shard, 0 AS total FROM generate_series(1, %d) g(id)"
+          "CREATE TABLE $counters WITH (partitioning = 'shard') AS SELECT id, id %% 3 AS shard, 0 AS total FROM generate_series(1, %d) g(id)"
               .formatted(COUNTER_COUNT));
 
   static final String REPLACE_STATEMENT =

@@ -117,7 +117,7 @@ enum StreamOutput {
             .formatted(Event.HUB_COUNT - 1),
         "CREATE TABLE $events (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT)",
         "CREATE TABLE $appended (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT)",
-        "CREATE TABLE $rewritten (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT, write_id BIGINT) WITH (update_mode = 'merge-on-read')",
+        "CREATE TABLE $rewritten (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT, write_id BIGINT)",
         "CREATE SOURCE $first_source " + sourceDefinition,
         "CREATE SOURCE $second_source " + sourceDefinition,
         "CREATE SOURCE $third_source " + sourceDefinition,
