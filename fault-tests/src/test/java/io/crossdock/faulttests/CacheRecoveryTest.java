@@ -74,6 +74,39 @@ class CacheRecoveryTest {
   }
 
   @Test
+  void resizesWithoutReadingTheBlobStore() throws Exception {
+    checkSummary();
+    cluster.getCommands().startCluster(List.of("--workers=5"));
+    TestCluster.waitUntil(
+        "five workers hold the shards",
+        () ->
+            cluster
+                    .queryRows(
+                        "SELECT 1 FROM system.shards HAVING count(DISTINCT worker_name) = 5 AND bool_and(role <> 'filling')")
+                    .size()
+                == 1);
+    checkSummary();
+
+    cluster.signalNode("worker-1", "TERM");
+    cluster.signalNode("worker-2", "TERM");
+    TestCluster.waitUntil(
+        "the drained workers are lost",
+        () -> cluster.queryRows("SELECT name FROM system.nodes WHERE state = 'lost'").size() == 2);
+    assertThat(
+            cluster.queryRows(
+                "SELECT shard FROM system.shards WHERE role <> 'filling' GROUP BY 1 HAVING count(stored_bytes) = 0"))
+        .as("shards without a live replica")
+        .isEmpty();
+    long readBytes = readCounter("disk_cache_read_bytes");
+    checkSummary();
+    TestCluster.waitUntil(
+        "the workers report the scan", () -> readCounter("disk_cache_read_bytes") > readBytes);
+    assertThat(readCounter("disk_cache_fetched_bytes"))
+        .as("only footers are fetched")
+        .isLessThan(readCounter("peer_cache_forwarded_bytes") / 10);
+  }
+
+  @Test
   void evictsDeletedFilesOnRunningAndRestartedWorkers() throws Exception {
     checkSummary();
     assertThat(listCachedFiles(WORKERS)).isNotEmpty();
