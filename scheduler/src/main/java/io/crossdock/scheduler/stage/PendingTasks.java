@@ -63,8 +63,8 @@ final class PendingTasks {
   }
 
   /**
-   * Returns whether the tick ended the wait of a queue, or a task with penalties is pending: its
-   * eligible workers change with their health.
+   * Returns whether a queue has ended its wait, or a task with penalties is pending: the workers that
+   * may take them change with their load and health.
    */
   boolean handleTick() {
     int previousCount = expiredQueues.size();
@@ -73,7 +73,7 @@ final class PendingTasks {
         expiredQueues.put(worker, queue);
       }
     });
-    return expiredQueues.size() > previousCount
+    return expiredQueues.size() > (localityWaitTicks > 0 ? 0 : previousCount)
         || withoutPreference.values().stream().anyMatch(Task::hasPenalties);
   }
 
@@ -100,15 +100,17 @@ final class PendingTasks {
 
   /**
    * Removes a task below {@code endIndex}: one without a preference that {@code isEligible}
-   * accepts, or else one from the longest queue whose wait has expired.
+   * accepts, or else one from the longest queue whose wait has expired, among the workers
+   * that {@code mayTakeFrom} accepts.
    */
-  @Nullable Task pollAny(int endIndex, Predicate<Task> isEligible) {
+  @Nullable Task pollAny(int endIndex, Predicate<Task> isEligible, Predicate<String> mayTakeFrom) {
     Task task = pollWithoutPreference(endIndex, isEligible);
     if (task != null) {
       return task;
     }
     return expiredQueues.entrySet().stream()
         .filter(entry -> entry.getValue().tasks.firstKey() < endIndex)
+        .filter(entry -> mayTakeFrom.test(entry.getKey()))
         .max(Comparator.comparingInt(entry -> entry.getValue().tasks.size()))
         .map(entry -> pollQueue(entry.getKey(), entry.getValue()))
         .orElse(null);

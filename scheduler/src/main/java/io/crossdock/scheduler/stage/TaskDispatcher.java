@@ -229,7 +229,7 @@ final class TaskDispatcher {
             ? pending.pollPreferred(worker.getWorker().name(), endIndex)
             : isEarly
                 ? pending.pollWithoutPreference(endIndex, isEligible)
-                : pending.pollAny(endIndex, isEligible);
+                : pending.pollAny(endIndex, isEligible, owner -> mayTakeTask(stage, worker, owner));
     StageClaims claims = task == null && stage.hasUnclaimedShards() ? stage.claims : null;
     boolean isRerun =
         task != null ? task.attemptCount > 0 : claims != null && claims.isRecovering();
@@ -239,6 +239,17 @@ final class TaskDispatcher {
       return null;
     }
     return claims == null ? task : claims.tryOpenTask(worker, preferredOnly, endIndex);
+  }
+
+  /**
+   * Reading a split from its replica costs both workers more CPU time than the scan, so a worker that
+   * runs any other task leaves it to an available owner. See journal/shard-store.md.
+   */
+  private boolean mayTakeTask(StageRun stage, WorkerSlots worker, String ownerName) {
+    return !stage.needsCacheAffinity
+        || worker.getLoad() == 0
+        || workers.getLiveWorkers().stream()
+            .noneMatch(owner -> owner.getWorker().name().equals(ownerName) && owner.isAvailable());
   }
 
   private int countAllowedDrivers() {

@@ -16,14 +16,15 @@ class PendingTasksTest {
     assertThat(pending.handleTick()).isFalse();
     assertThat(pending.pollPreferred("w1", 4).index).isZero();
     assertThat(pending.handleTick()).isFalse();
-    assertThat(pending.pollAny(4, _ -> true)).isNull();
+    assertThat(pending.pollAny(4, _ -> true, _ -> true)).isNull();
 
     assertThat(pending.handleTick()).isTrue();
-    assertThat(pending.pollAny(4, _ -> true).index).isOne();
+    assertThat(pending.pollAny(4, _ -> true, _ -> false)).isNull();
+    assertThat(pending.pollAny(4, _ -> true, _ -> true).index).isOne();
     assertThat(pending.pollPreferred("w1", 4).index).isEqualTo(2);
-    assertThat(pending.pollAny(4, _ -> true)).isNull();
+    assertThat(pending.pollAny(4, _ -> true, _ -> true)).isNull();
 
     pending.expireQueue("w1");
-    assertThat(pending.pollAny(4, _ -> true).index).isEqualTo(3);
+    assertThat(pending.pollAny(4, _ -> true, _ -> true).index).isEqualTo(3);
   }
 }
