@@ -157,7 +157,7 @@ class SwapPrivilegeTest {
     runAsAdmin(
         "CREATE MATERIALIZED VIEW candidate AS SELECT id FROM events JOIN public_codes ON code = id");
     runSql(user, "CREATE MATERIALIZED VIEW deployed AS TABLE events");
-    String errorQuery = "SELECT DISTINCT reason LIKE '%%secret-77%%' FROM %s_errors";
+    String errorQuery = "SELECT DISTINCT reason LIKE 'invalid input syntax%%' FROM %s_errors";
     waitUntil(() -> runAsAdmin(errorQuery.formatted("candidate")).equals(List.of("t")));
     runAsAdmin(SWAP);
     assertSqlState(user, errorQuery.formatted("deployed"), "42501");
