@@ -6,13 +6,32 @@
 
 | Cause | Measurement | Change |
 | --- | --- | --- |
-| `master` had 3 JVMs for 1,164 s of classes, most of which wait for checkpoints and timeouts | 403 s, the longest module | 6 JVMs on 28 cores |
+| `master` had 3 JVMs for 1,164 s of classes, most of which wait for checkpoints and timeouts | 403 s, the longest module | One JVM per 4 cores of the machine; not measured |
 | Error Prone analysed every module after a change of an early one, mostly on one thread | 550 CPU seconds; 1,038 s at a load of 100 | `--fast` analyses only the changed files. The full run analyses all, because NullAway can reject an unchanged caller |
 | Only 5 modules ran at a time, and `metadata` started late | | A third of the core count, ordered by their number of JVMs |
 | `RaftMetadataLogTest` waits for elections, in 26 tests with their own clusters | 206 s | 4 tests at a time in one JVM: 64 s |
 | Every in-process master repeated the planner's warm-up | 18% of the Java samples of `master`'s tests | Once per JVM |
 | The 11 archives of earlier releases share their ports, so four classes held JVMs of `fault-tests` while they waited for one lock | Read from the code | Their own build; the lock is per port, and new archives get other ports |
 | The phases of the full run ran in sequence | | The static checks run on the cores that the scenarios leave, and the unit and SQL tests beside the other fault tests |
+
+## The first full run missed the goal of 15 minutes
+
+It took 1,766 s, on a machine that nine people used meanwhile, so the CPU times include their work. 30 tests failed, among them all scenarios, and two waited for a timeout of 300 s.
+`target/test-logs/phases` has these figures for every run.
+
+| Phase | Start | End | CPU seconds of the machine |
+| --- | ---: | ---: | ---: |
+| Compilation | 0 s | 33 s | 489 |
+| Static checks | 33 s | 429 s | 11,792 |
+| Fault scenarios | 33 s | 740 s | 19,838 |
+| Archives | 740 s | 1,321 s | 16,775 |
+| Other fault tests and clients | 740 s | 1,350 s | 17,288 |
+| Unit and SQL tests | 740 s | 1,766 s | 24,992 |
+
+- `master` ran alone among the modules for the last 400 s. Its JVM count followed the cores of its phase, which gave 3 JVMs for about 2,600 s of classes that mostly wait. It now follows the cores of the machine.
+- After a repair, the scenarios continued in 40 to 76 s while all ran, and in 8 to 16 s once most had ended. That suggests contention for the CPU, but the cause is not established.
+- The archives that share port 6000 still run in sequence.
+- The classes that inject no fault were not moved in process. They would lose their heap limits, for an estimated 1% of the run's time.
 
 ## JVM options, not chosen
 

@@ -18,4 +18,6 @@ These are arguments; none but the last was built.
 **Fix.** A query computes `percentile_disc`, which spills and [selects large percentiles](../density-targets.md) without a sort. Streams, windows and `DISTINCT` use the histogram,
 `ValueHistogram`. An earlier state has the same type, and is recognized by its first word: its cells become values, so a view retracts exactly the result that it had emitted.
 
+**Time.** 5,000,000 doubles take 0.27 to 0.63 s, with 1 or 2,000 groups (single runs, 2 workers of 2 cores, at a load of 66). The earlier sketch was not timed.
+
 **Tests.** `extensions.slt`, `AggregateFunctionTest.approximatePercentileBoundsTheRankErrorInAnyOrder`, `ValueHistogramTest`.

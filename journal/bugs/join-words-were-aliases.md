@@ -10,4 +10,6 @@
 but no filter on the left input could pass that window. The join indexes no inequality under `OR`, so the open last range also gets the type's extreme as an end.
 Text and unconstrained `NUMERIC` have none, and test the earlier rows of their key.
 
+**Time.** 5,000,000 left and 57,600 right rows take 0.25 to 0.36 s with 20 keys or none, and 2.6 s in the first query after the start (single runs, 2 workers of 2 cores, at a load of 66).
+
 **Test.** `extended_joins.slt`.
