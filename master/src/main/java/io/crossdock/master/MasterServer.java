@@ -222,7 +222,7 @@ public final class MasterServer implements AutoCloseable {
     DeletionBroadcaster deletions = new DeletionBroadcaster(Ticker.systemTicker());
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);
-    collector.setStaging(staging);
+    collector.setBatchReader(staging::readBatch);
 
     PlacementManager placement =
         new PlacementManager(log, Ticker.systemTicker(), scheduler::setPlacementMap);

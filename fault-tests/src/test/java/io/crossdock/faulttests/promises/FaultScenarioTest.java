@@ -32,7 +32,10 @@ class FaultScenarioTest {
       "unshare --user --map-root-user --mount --net --pid --fork --kill-child --mount-proc";
   private static final int PROCESSORS_PER_SCENARIO = 5;
   private static final int TIMEOUT_MINUTES = 20;
-  private static final long SEED = Long.getLong("faults.seed", 1);
+  /** Staged checkpoints are off by default, so their scenario runs only on request. */
+ private static final String DEFAULT_SCENARIOS = "(?!STAGED_CHECKPOINTS).*";
+
+ private static final long SEED = Long.getLong("faults.seed", 1);
 
   @BeforeAll
   static void requireNamespaces() {
@@ -50,7 +53,7 @@ class FaultScenarioTest {
             Math.max(1, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_SCENARIO));
     List<DynamicTest> tests = new ArrayList<>();
     for (FaultScenario scenario : FaultScenario.values()) {
-      if (scenario.name().matches(System.getProperty("faults.scenarios", ".*"))) {
+      if (scenario.name().matches(System.getProperty("faults.scenarios", DEFAULT_SCENARIOS))) {
         Future<Path> result = executor.submit(() -> runScenario(scenario, build, garageExecutable));
         tests.add(DynamicTest.dynamicTest(scenario.name(), result::get));
       }

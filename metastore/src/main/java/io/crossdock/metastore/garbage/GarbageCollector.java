@@ -15,7 +15,7 @@ import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.metastore.garbage.PinnedVersions.Version;
 import io.crossdock.metastore.garbage.SnapshotPins.PinnedFiles;
-import io.crossdock.metastore.staging.StagingService;
+
 import io.crossdock.metastore.warehouse.ExportUpload;
 import io.crossdock.metastore.warehouse.WarehouseLease;
 import io.crossdock.metastore.warehouse.WriteIntent;
@@ -161,8 +161,7 @@ public final class GarbageCollector implements AutoCloseable {
     deletionListener = listener;
   }
 
-  public void setStaging(StagingService staging) {
-    packs.setBatchReader(staging::readBatch);
+  public void setBatchReader(BatchReader reader) { packs.setBatchReader(reader);
   }
 
   void setDeletionGuard(LongPredicate guard) {

@@ -6,7 +6,7 @@ import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.Garbage;
-import io.crossdock.metastore.staging.BatchId;
+import io.crossdock.metastore.garbage.BatchId;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FileBatch;
@@ -50,11 +50,6 @@ final class PackExpiry {
 
   /** An upload of staged files starts once it has collected this much. */
   private static final long UPLOAD_BYTES = 2 << 20;
-
-  /** See {@link io.crossdock.metastore.staging.StagingService#readBatch}. */
-  interface BatchReader {
-    byte @Nullable [] readBatch(BatchId id) throws IOException;
-  }
 
   private static final class Progress {
     long roundCount;

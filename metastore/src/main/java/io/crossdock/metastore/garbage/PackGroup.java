@@ -2,7 +2,7 @@ package io.crossdock.metastore.garbage;
 
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metastore.Garbage;
-import io.crossdock.metastore.staging.BatchId;
+import io.crossdock.metastore.garbage.BatchId;
 import java.util.List;
 import java.util.Objects;
 

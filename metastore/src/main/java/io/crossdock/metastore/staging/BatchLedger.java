@@ -1,5 +1,7 @@
 package io.crossdock.metastore.staging;
 
+import io.crossdock.metastore.garbage.BatchId;
+import io.crossdock.metastore.stream.StagingProgress;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.rpc.Failures;
 import java.util.LinkedHashSet;
@@ -76,3 +78,4 @@ public final class BatchLedger {
     hasFailed = failure != null;
   }
 }
+

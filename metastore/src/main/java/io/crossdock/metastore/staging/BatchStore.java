@@ -1,5 +1,6 @@
 package io.crossdock.metastore.staging;
 
+import io.crossdock.metastore.garbage.BatchId;
 import com.google.common.util.concurrent.Striped;
 import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.LocalFiles;
@@ -192,3 +193,4 @@ final class BatchStore {
     return directory.resolve(id.format());
   }
 }
+

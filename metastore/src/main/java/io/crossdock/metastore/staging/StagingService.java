@@ -1,5 +1,8 @@
 package io.crossdock.metastore.staging;
 
+import io.crossdock.metastore.garbage.BatchId;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.StagingProgress;
 import com.google.common.collect.Sets;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataLog;
@@ -232,7 +235,7 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
           if (batch != null) {
             store.putBatch(id, batch);
           }
-        } else if (id.isSettled(snapshot)) {
+        } else if (isSettled(id, snapshot)) {
           store.deleteBatch(id);
         }
       } catch (IOException e) {
@@ -241,7 +244,17 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
     }
   }
 
-  private CompletableFuture<?> writeBatch(BatchId id, byte[] batch) {
+  /** Returns true if no entry after {@code snapshot} can name the batch. */
+  private static boolean isSettled(BatchId id, MetadataSnapshot snapshot) {
+    return snapshot.getIndex() >= id.logIndex()
+        && (snapshot.get(JobLease.KEYSPACE, id.jobId()).filter(lease -> lease.epoch() == id.epoch()).isEmpty()
+            || snapshot
+                .get(StagingProgress.KEYSPACE, id.jobId())
+                .filter(progress -> progress.epoch() == id.epoch() && progress.nextNumber() > id.number())
+                .isPresent());
+  }
+
+ private CompletableFuture<?> writeBatch(BatchId id, byte[] batch) {
     if (writers.isShutdown() || !writeBytes.tryAcquire(batch.length)) {
       return CompletableFuture.failedFuture(
           new IOException("the disk of master %s takes no further batch".formatted(localName)));

@@ -1,5 +1,7 @@
 package io.crossdock.metastore.staging;
 
+import io.crossdock.metastore.garbage.BatchId;
+import io.crossdock.metastore.stream.StagingProgress;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -202,3 +204,4 @@ class StagingServiceTest {
     }
   }
 }
+

@@ -8,7 +8,7 @@ import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.staging.BatchLedger;
-import io.crossdock.metastore.staging.StagingProgress;
+import io.crossdock.metastore.stream.StagingProgress;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;

@@ -1,4 +1,4 @@
-package io.crossdock.metastore.staging;
+package io.crossdock.metastore.stream;
 
 import io.crossdock.metadata.Keyspace;
 
