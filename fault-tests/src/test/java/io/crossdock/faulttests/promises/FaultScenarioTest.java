@@ -32,10 +32,11 @@ class FaultScenarioTest {
       "unshare --user --map-root-user --mount --net --pid --fork --kill-child --mount-proc";
   private static final int PROCESSORS_PER_SCENARIO = 5;
   private static final int TIMEOUT_MINUTES = 20;
-  /** Staged checkpoints are off by default, so their scenario runs only on request. */
- private static final String DEFAULT_SCENARIOS = "(?!STAGED_CHECKPOINTS).*";
 
- private static final long SEED = Long.getLong("faults.seed", 1);
+  /** Staged checkpoints are off by default, so their scenario runs only on request. */
+  private static final String DEFAULT_SCENARIOS = "(?!STAGED_CHECKPOINTS).*";
+
+  private static final long SEED = Long.getLong("faults.seed", 1);
 
   @BeforeAll
   static void requireNamespaces() {

@@ -15,7 +15,6 @@ import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.metastore.garbage.PinnedVersions.Version;
 import io.crossdock.metastore.garbage.SnapshotPins.PinnedFiles;
-
 import io.crossdock.metastore.warehouse.ExportUpload;
 import io.crossdock.metastore.warehouse.WarehouseLease;
 import io.crossdock.metastore.warehouse.WriteIntent;
@@ -161,7 +160,8 @@ public final class GarbageCollector implements AutoCloseable {
     deletionListener = listener;
   }
 
-  public void setBatchReader(BatchReader reader) { packs.setBatchReader(reader);
+  public void setBatchReader(BatchReader reader) {
+    packs.setBatchReader(reader);
   }
 
   void setDeletionGuard(LongPredicate guard) {

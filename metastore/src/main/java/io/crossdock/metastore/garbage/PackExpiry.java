@@ -6,7 +6,6 @@ import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.Garbage;
-import io.crossdock.metastore.garbage.BatchId;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FileBatch;

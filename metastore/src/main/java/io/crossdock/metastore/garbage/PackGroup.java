@@ -2,7 +2,6 @@ package io.crossdock.metastore.garbage;
 
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metastore.Garbage;
-import io.crossdock.metastore.garbage.BatchId;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,8 +1,8 @@
 package io.crossdock.metastore.staging;
 
 import io.crossdock.metastore.garbage.BatchId;
-import io.crossdock.metastore.stream.StagingProgress;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.StagingProgress;
 import io.crossdock.rpc.Failures;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -78,4 +78,3 @@ public final class BatchLedger {
     hasFailed = failure != null;
   }
 }
-

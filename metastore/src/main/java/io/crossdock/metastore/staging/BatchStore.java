@@ -1,7 +1,7 @@
 package io.crossdock.metastore.staging;
 
-import io.crossdock.metastore.garbage.BatchId;
 import com.google.common.util.concurrent.Striped;
+import io.crossdock.metastore.garbage.BatchId;
 import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.LocalFiles;
 import java.io.EOFException;
@@ -193,4 +193,3 @@ final class BatchStore {
     return directory.resolve(id.format());
   }
 }
-

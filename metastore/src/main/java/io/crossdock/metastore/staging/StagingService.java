@@ -1,15 +1,15 @@
 package io.crossdock.metastore.staging;
 
-import io.crossdock.metastore.garbage.BatchId;
-import io.crossdock.metastore.lease.JobLease;
-import io.crossdock.metastore.stream.StagingProgress;
 import com.google.common.collect.Sets;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metadata.raft.Voters;
+import io.crossdock.metastore.garbage.BatchId;
 import io.crossdock.metastore.garbage.PackGroup;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.StagingProgress;
 import io.crossdock.protocol.stream.StagedFileClient;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -247,14 +247,18 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
   /** Returns true if no entry after {@code snapshot} can name the batch. */
   private static boolean isSettled(BatchId id, MetadataSnapshot snapshot) {
     return snapshot.getIndex() >= id.logIndex()
-        && (snapshot.get(JobLease.KEYSPACE, id.jobId()).filter(lease -> lease.epoch() == id.epoch()).isEmpty()
+        && (snapshot
+                .get(JobLease.KEYSPACE, id.jobId())
+                .filter(lease -> lease.epoch() == id.epoch())
+                .isEmpty()
             || snapshot
                 .get(StagingProgress.KEYSPACE, id.jobId())
-                .filter(progress -> progress.epoch() == id.epoch() && progress.nextNumber() > id.number())
+                .filter(progress ->
+                    progress.epoch() == id.epoch() && progress.nextNumber() > id.number())
                 .isPresent());
   }
 
- private CompletableFuture<?> writeBatch(BatchId id, byte[] batch) {
+  private CompletableFuture<?> writeBatch(BatchId id, byte[] batch) {
     if (writers.isShutdown() || !writeBytes.tryAcquire(batch.length)) {
       return CompletableFuture.failedFuture(
           new IOException("the disk of master %s takes no further batch".formatted(localName)));

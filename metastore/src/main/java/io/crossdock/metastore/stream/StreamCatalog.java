@@ -8,7 +8,6 @@ import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
-import io.crossdock.metastore.stream.StagingProgress;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;

@@ -1,16 +1,16 @@
 package io.crossdock.metastore.staging;
 
-import io.crossdock.metastore.garbage.BatchId;
-import io.crossdock.metastore.stream.StagingProgress;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.metadata.InMemoryMetadataLog;
 import io.crossdock.metadata.raft.Voters;
+import io.crossdock.metastore.garbage.BatchId;
 import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.StagingProgress;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
@@ -204,4 +204,3 @@ class StagingServiceTest {
     }
   }
 }
-
