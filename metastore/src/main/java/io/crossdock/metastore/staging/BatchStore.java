@@ -1,6 +1,7 @@
 package io.crossdock.metastore.staging;
 
 import com.google.common.util.concurrent.Striped;
+import io.crossdock.metastore.garbage.BatchId;
 import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.LocalFiles;
 import java.io.EOFException;

@@ -6,7 +6,10 @@ import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metadata.raft.Voters;
+import io.crossdock.metastore.garbage.BatchId;
 import io.crossdock.metastore.garbage.PackGroup;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.StagingProgress;
 import io.crossdock.protocol.stream.StagedFileClient;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -232,13 +235,27 @@ public final class StagingService implements StagingBlobStore.Holders, AutoClose
           if (batch != null) {
             store.putBatch(id, batch);
           }
-        } else if (id.isSettled(snapshot)) {
+        } else if (isSettled(id, snapshot)) {
           store.deleteBatch(id);
         }
       } catch (IOException e) {
         LOGGER.debug("The staged batch {} will be reconciled again", id.format(), e);
       }
     }
+  }
+
+  /** Returns true if no entry after {@code snapshot} can name the batch. */
+  private static boolean isSettled(BatchId id, MetadataSnapshot snapshot) {
+    return snapshot.getIndex() >= id.logIndex()
+        && (snapshot
+                .get(JobLease.KEYSPACE, id.jobId())
+                .filter(lease -> lease.epoch() == id.epoch())
+                .isEmpty()
+            || snapshot
+                .get(StagingProgress.KEYSPACE, id.jobId())
+                .filter(progress ->
+                    progress.epoch() == id.epoch() && progress.nextNumber() > id.number())
+                .isPresent());
   }
 
   private CompletableFuture<?> writeBatch(BatchId id, byte[] batch) {
