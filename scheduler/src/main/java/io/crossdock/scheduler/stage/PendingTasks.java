@@ -63,8 +63,8 @@ final class PendingTasks {
   }
 
   /**
-   * Returns whether a queue has ended its wait, or a task with penalties is pending: the workers that
-   * may take them change with their load and health.
+   * Returns whether a queue has ended its wait, or a task with penalties is pending: the workers
+   * that may take them change with their load and health.
    */
   boolean handleTick() {
     int previousCount = expiredQueues.size();
@@ -100,8 +100,8 @@ final class PendingTasks {
 
   /**
    * Removes a task below {@code endIndex}: one without a preference that {@code isEligible}
-   * accepts, or else one from the longest queue whose wait has expired, among the workers
-   * that {@code mayTakeFrom} accepts.
+   * accepts, or else one from the longest queue whose wait has expired, among the workers that
+   * {@code mayTakeFrom} accepts.
    */
   @Nullable Task pollAny(int endIndex, Predicate<Task> isEligible, Predicate<String> mayTakeFrom) {
     Task task = pollWithoutPreference(endIndex, isEligible);

@@ -242,8 +242,8 @@ final class TaskDispatcher {
   }
 
   /**
-   * Reading a split from its replica costs both workers more CPU time than the scan, so a worker that
-   * runs any other task leaves it to an available owner. See journal/shard-store.md.
+   * Reading a split from its replica costs both workers more CPU time than the scan, so a worker
+   * that runs any other task leaves it to an available owner. See journal/shard-store.md.
    */
   private boolean mayTakeTask(StageRun stage, WorkerSlots worker, String ownerName) {
     return !stage.needsCacheAffinity
