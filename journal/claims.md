@@ -59,6 +59,19 @@ The mix at other sizes, before and with all three mechanisms. The table is scann
 
 **None of this has been confirmed on separate machines.**
 
+### Real processes
+
+Four workers of one core on a busy machine aggregated 40 million rows. For every second query, one worker was stopped for 16 of each 20 ms, so the limit is 1.25 times. Seven queries of each kind, in seconds:
+
+| Version | Healthy | With the slow worker | Ratio of the medians |
+| --- | --- | --- | ---: |
+| 75268793 | 0.58 to 0.72 | 2.2 at first; then 0.55 to 0.80, probably because that worker was avoided in all later queries | 0.95 |
+| Claims | 0.45 to 0.63 | 0.92 to 1.39 | 2.1 |
+| **Claims that count a scan's read-ahead as unfinished** | 0.41 to 0.61 | 0.67 to 0.93 | **1.43** |
+
+The simulation had assumed a read-ahead of two row groups. A real scan with one driver took many more, so a slow worker claimed several grants at once.
+Avoidance was as fast once it had reacted, or faster. Claims gain in the first query, and need no worker to be set aside.
+
 ## What went wrong
 
 - **The fault simulation found a wrong answer before the code was merged** (seed 1091 of 2,000). A consumer knows that a stage is complete when it has read as many tasks as it was told of, so a stage with unclaimed shards kept one task uncommitted.

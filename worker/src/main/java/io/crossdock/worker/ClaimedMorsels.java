@@ -22,6 +22,9 @@ final class ClaimedMorsels<T> {
   /** This part of a grant is processed while the next one is on its way. */
   private static final int GRANT_DIVISOR_FOR_CLAIM = 4;
 
+  /** With the claim's round trip, these morsels cover the read of the next grant's first ones. */
+  private static final int MAX_HELD_COUNT_FOR_CLAIM = 2;
+
   private final Function<ShardGrant, List<T>> morselLister;
   private final ToDoubleFunction<T> weigher;
   private final int driverCount;
@@ -80,7 +83,8 @@ final class ClaimedMorsels<T> {
       }
     }
     remainingCount -= morsel == null ? 0 : 1;
-    if (nextGrant != null && !hasClaimed && remainingCount <= claimThreshold) {
+    // A scan's read-ahead takes morsels long before it needs the next grant.
+    if (nextGrant != null && !hasClaimed && remainingCount + Math.max(0, heldCount - MAX_HELD_COUNT_FOR_CLAIM) <= claimThreshold) {
       hasClaimed = true;
       claimSender.run();
     }

@@ -87,4 +87,21 @@ final class ClaimedMorselsTest {
     assertThat(scannedShards).hasSize(morselCount);
     assertThat(claimCount).isEqualTo(expectedClaimCount);
   }
+
+  @Test
+  void readAheadOfOneDriverClaimsOnlyWhenFewMorselsAreUnfinished() {
+    ClaimedMorsels<Integer> single =
+        new ClaimedMorsels<>(createGrant(0, 16, false), grant -> Ints.asList(grant.shards()), _ -> 1, 1, () -> claimCount++);
+    single
+        .repeatSource(
+            0,
+            poller -> {
+              IntStream.rangeClosed(0, 16).forEach(heldCount -> poller.pollMorsel(heldCount, false));
+              assertThat(claimCount).isZero();
+              assertThat(poller.pollMorsel(6, false)).isNull();
+              return SourceOperator.awaitFuture(new CompletableFuture<>());
+            })
+        .pollOutput();
+    assertThat(claimCount).isOne();
+  }
 }
