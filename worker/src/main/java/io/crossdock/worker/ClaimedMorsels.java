@@ -84,7 +84,9 @@ final class ClaimedMorsels<T> {
     }
     remainingCount -= morsel == null ? 0 : 1;
     // A scan's read-ahead takes morsels long before it needs the next grant.
-    if (nextGrant != null && !hasClaimed && remainingCount + Math.max(0, heldCount - MAX_HELD_COUNT_FOR_CLAIM) <= claimThreshold) {
+    if (nextGrant != null
+        && !hasClaimed
+        && remainingCount + Math.max(0, heldCount - MAX_HELD_COUNT_FOR_CLAIM) <= claimThreshold) {
       hasClaimed = true;
       claimSender.run();
     }

@@ -91,12 +91,18 @@ final class ClaimedMorselsTest {
   @Test
   void readAheadOfOneDriverClaimsOnlyWhenFewMorselsAreUnfinished() {
     ClaimedMorsels<Integer> single =
-        new ClaimedMorsels<>(createGrant(0, 16, false), grant -> Ints.asList(grant.shards()), _ -> 1, 1, () -> claimCount++);
+        new ClaimedMorsels<>(
+            createGrant(0, 16, false),
+            grant -> Ints.asList(grant.shards()),
+            _ -> 1,
+            1,
+            () -> claimCount++);
     single
         .repeatSource(
             0,
             poller -> {
-              IntStream.rangeClosed(0, 16).forEach(heldCount -> poller.pollMorsel(heldCount, false));
+              IntStream.rangeClosed(0, 16)
+                  .forEach(heldCount -> poller.pollMorsel(heldCount, false));
               assertThat(claimCount).isZero();
               assertThat(poller.pollMorsel(6, false)).isNull();
               return SourceOperator.awaitFuture(new CompletableFuture<>());
