@@ -24,7 +24,7 @@ final class EngineNodes {
   /** In a heap up to this size G1 marks continuously, and a full collection is short anyway. */
   private static final long MAX_PARALLEL_GC_HEAP_BYTES = 768L << 20;
 
-  private static final Range<Long> MEDIUM_HEAP_BYTES = Range.closed(3L << 30, 8L << 30);
+  private static final Range<Long> MEDIUM_HEAP_BYTES = Range.closed(2500L << 20, 8L << 30);
 
   /**
    * The caches keep the heap above G1's default threshold, so each array of half a region would
