@@ -1,5 +1,6 @@
 package io.crossdock.formats;
 
+import io.crossdock.vector.DoubleVector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.plan.TextFormat;
@@ -18,6 +19,8 @@ import java.util.Arrays;
  */
 final class PlainValueParser {
   private static final int MAX_DOUBLE_INTEGER_DIGITS = 15;
+  private static final long MAX_DIGITS_PREFIX = 100_000_000_000_000_000L;
+  private static final double MAX_EXACT_POWER_OF_TEN = 1e22;
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
 
@@ -64,8 +67,34 @@ final class PlainValueParser {
         };
     if (isPlain) {
       ValueText.appendParsed(data, start, length, zone, output);
+      if (isInferred
+          && length > MAX_DOUBLE_INTEGER_DIGITS + 1
+          && output instanceof DoubleVector doubles
+          && !isNearestDecimal(data, start, length, doubles.getValues()[output.getSize() - 1])
+          && ColumnInference.isPlainFractionRounded(new String(data, start, length, UTF_8))) {
+        output.resize(output.getSize() - 1);
+        return false;
+      }
     }
     return isPlain;
+  }
+
+  /** Returns true only if the plain number is within half of its last digit of {@code value}. */
+  private static boolean isNearestDecimal(byte[] data, int start, int length, double value) {
+    long digits = 0;
+    double scale = 0;
+    for (int i = start; i < start + length; i++) {
+      if (data[i] == '.') {
+        scale = 1;
+      } else if (digits >= MAX_DIGITS_PREFIX || scale >= MAX_EXACT_POWER_OF_TEN) {
+        return false;
+      } else if (data[i] != '-') {
+        digits = digits * 10 + (data[i] - '0');
+        scale *= 10;
+      }
+    }
+    double high = (double) digits;
+    return Math.abs(Math.fma(Math.abs(value), scale, -high) - (double) (digits - (long) high)) < 0.49;
   }
 
   private boolean isPlainNumber(byte[] data, int start, int length) {
@@ -83,11 +112,7 @@ final class PlainValueParser {
         || (acceptsPoint
             && data[integerEnd] == '.'
             && integerEnd + 1 < end
-            && skipDigits(data, integerEnd + 1, end) == end
-            && !(isInferred
-                && kind == TypeKind.DOUBLE
-                && end - first > MAX_DOUBLE_INTEGER_DIGITS + 1
-                && ColumnInference.isPlainFractionRounded(new String(data, start, length, UTF_8))));
+            && skipDigits(data, integerEnd + 1, end) == end);
   }
 
   private static int skipDigits(byte[] data, int start, int end) {
