@@ -1,11 +1,11 @@
 package io.crossdock.formats;
 
-import io.crossdock.vector.DoubleVector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.IsoTimestampParser;
@@ -94,7 +94,8 @@ final class PlainValueParser {
       }
     }
     double high = (double) digits;
-    return Math.abs(Math.fma(Math.abs(value), scale, -high) - (double) (digits - (long) high)) < 0.49;
+    return Math.abs(Math.fma(Math.abs(value), scale, -high) - (double) (digits - (long) high))
+        < 0.49;
   }
 
   private boolean isPlainNumber(byte[] data, int start, int length) {

@@ -144,7 +144,8 @@ final class FileLoadTest {
     Path csv = writeFile("v\n" + "1.5\n".repeat(20_001) + value + "\n");
     Path json = writeFile("{\"v\":1.5}\n".repeat(20_001) + "{\"v\":" + value + "}\n");
     assertRefused("SELECT sum(v) FROM read_csv('%s')".formatted(csv), value, "columns");
-    Path close = writeFile("v\n" + "0.30000000000000004\n".repeat(20_001) + "-0.30000000000000003\n");
+    Path close =
+        writeFile("v\n" + "0.30000000000000004\n".repeat(20_001) + "-0.30000000000000003\n");
     assertRefused("SELECT sum(v) FROM read_csv('%s')".formatted(close), "line 20003", "columns");
     assertRefused("SELECT sum(v) FROM read_json('%s')".formatted(json), value, "columns");
 
