@@ -102,7 +102,8 @@ public final class FilterSampler {
     List<Group> groups = new ArrayList<>();
     for (List<Expression> conjuncts : conjunctsByColumns.values()) {
       Expression predicate = requireNonNull(Expressions.combineConjuncts(conjuncts));
-      List<BitSet> matches = canEvaluate(predicate) ? findMatches(predicate, columns, blocks) : List.of();
+      List<BitSet> matches =
+          canEvaluate(predicate) ? findMatches(predicate, columns, blocks) : List.of();
       groups.add(
           new Group(
               FilterEstimator.getSelectivity(table, predicate),
