@@ -66,17 +66,17 @@ final class AbsentWorkerErasureTest {
   }
 
   @Test
-  void deletesDerivedDataOnlyIfItHasMissedADeletion() throws IOException {
+  void deletesProjectionOnlyIfItHasMissedAnErasure() throws IOException {
     createOrders(100_000);
     runSql(session, "SET size_estimate_factor = 100");
     waitUntil(() -> {
       runSql(
           session,
           "SELECT max(email) FROM (SELECT email, rank() OVER (PARTITION BY id ORDER BY email) AS r FROM orders) t WHERE r = 1");
-      return !findFiles("derived").isEmpty();
+      return !findFiles("cache").isEmpty();
     });
 
-    List<Path> copies = findFiles("derived");
+    List<Path> copies = findFiles("cache");
     restartMaster();
     waitUntil(() -> cluster.getMaster(MASTER).getLiveWorkerCount() == 2);
     runSql(session, "CREATE TABLE drafts AS SELECT 1 AS id; DELETE FROM drafts");
@@ -84,7 +84,7 @@ final class AbsentWorkerErasureTest {
     waitUntilFilesDeleted();
     assertThat(copies).allMatch(Files::exists);
 
-    eraseDuringAbsence("derived", /* restartsMaster= */ true);
+    eraseDuringAbsence("cache", /* restartsMaster= */ true);
   }
 
   /** Disconnects a worker that has the email in {@code directoryName} for the erasure. */

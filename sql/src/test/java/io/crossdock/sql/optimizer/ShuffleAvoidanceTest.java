@@ -86,7 +86,7 @@ final class ShuffleAvoidanceTest {
     for (String query :
         List.of(
             JOIN.formatted("true"),
-            JOIN.formatted("shipment_id < 3000000"),
+            JOIN.formatted("shipment_id < 30000000"),
             AGGREGATION_AND_JOIN)) {
       FixedAdvisor advisor = new FixedAdvisor(128, 0.1);
       assertThat(
@@ -96,6 +96,13 @@ final class ShuffleAvoidanceTest {
       assertThat(advisor.demands())
           .containsOnly("shipment_events[shipment_id]", "route_plans[shipment_id]");
     }
+  }
+
+  @Test
+  void requestsNoCopyThatFewExecutionsCouldNotRepay() {
+    FixedAdvisor advisor = new FixedAdvisor(128, 0);
+    FreightSchema.explainQuery(JOIN.formatted("shipment_id < 3000000"), new FreightSchema(8, Map.of()), createSettings(32, 32), advisor);
+    assertThat(advisor.demands()).isEmpty();
   }
 
   @Test
