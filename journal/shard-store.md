@@ -38,6 +38,23 @@ and no column cache, derived data or claims.
 | | Read from peers: **8%, against a target of 2%** | 211 |
 | | Written to the stores; fetched from the blob store | 10; 2 |
 
+After a restart of all nodes, single executions on that idle cluster fetched nothing from the blob store. q09, q14 and q16 read 617 MB locally and nothing from peers.
+**q15 read 61 of its 144 MB from peers,** because its stage is divided by key range, which ignores the map.
+
+On 8 virtual machines of one core with 40 GB of history, one run each, the main job straight after the load. The second run also has the other changes of that time, and both were overloaded,
+so only the first two rows are this store's own gain. Direct reads, the page size and the reused arrays were not measured apart.
+
+| Per 300 s | Before | After |
+| --- | ---: | ---: |
+| Bytes that devices read per byte needed | 2.1 | 1.06 to 1.16 |
+| CPU time of the file threads | 15% | 10% |
+| Written to the stores; afterwards this includes derived objects | 20 to 23 GB | 12 GB |
+| Read from peers | 16 to 19 GB | **11 to 13 GB** |
+
+Nearly all of those peer reads were on workers without the shard. I had assumed that a stable map would end them. But a task that waits 1 s for its worker went to any worker with a free slot
+*for that job*, and on a saturated cluster every task waits. At 21 ns per byte, such a task costs far more CPU time than on its replica. A worker now takes the task of an available owner only if this master runs nothing on it.
+That cause comes from reading the dispatcher; its share against the stages by key range is unknown, and the gain of the change was not measured for this entry.
+
 ## Not built: contiguous columns across row groups
 
 A column chunk is contiguous, and adjacent needed chunks are one read, but a column of a whole shard is not. The costs above are about 100 µs per request and 0.18 ns per byte.
@@ -54,6 +71,8 @@ The gain also needs scans that read a shard's row groups in the order in which t
 ## Limits
 
 - Stages whose tasks are not made of shards read mostly from peers, in every execution: the root stage of a scan, which keeps the table's order, and stages by key range. The earlier cache stored those bytes on the reader.
-- A fixed task that another worker takes after its wait is read from peers too. `non_replica_read_bytes` counts all of these.
+  A projection on the key should be preferred to ranges for tables in S3.
+- A fixed task that an idle worker takes after its wait is read from peers too. Fixed tasks of local files may still be taken at once, so only scans with claims are scheduled alike for both. `non_replica_read_bytes` counts all of these.
 - While queries run, a fill copies only the pages that scans have read. If both replicas of a shard move, its other columns come from the blob store later.
+- A resize and a drain are tested for right answers and for the bytes that they fetch. Their effect on latency under load was not measured.
 - The store keeps Parquet pages, and local tables are still read through the page cache.
