@@ -101,7 +101,11 @@ final class ShuffleAvoidanceTest {
   @Test
   void requestsNoCopyThatFewExecutionsCouldNotRepay() {
     FixedAdvisor advisor = new FixedAdvisor(128, 0);
-    FreightSchema.explainQuery(JOIN.formatted("shipment_id < 3000000"), new FreightSchema(8, Map.of()), createSettings(32, 32), advisor);
+    FreightSchema.explainQuery(
+        JOIN.formatted("shipment_id < 3000000"),
+        new FreightSchema(8, Map.of()),
+        createSettings(32, 32),
+        advisor);
     assertThat(advisor.demands()).isEmpty();
   }
 
