@@ -130,6 +130,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [UPDATE, DELETE and MERGE](row-changes.md)
 - [Row changes with deletion vectors](merge-on-read.md)
 - [Wrong estimates, and values known only at run time](wrong-estimates.md)
+- [Joins that tested every pair](nearest-row-joins.md)
 - [Retained snapshots, column changes and conflicts of rewrites](table-history.md)
 - [Metadata of tables with 250,000 files](large-tables.md)
 - [Readers outside the cluster](external-readers.md)

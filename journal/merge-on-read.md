@@ -80,9 +80,11 @@ The existing suites were run once with vectors forced for all tables.
 - **Spark could not read a table with vectors and a bucket of a decimal.** The catalog hides that transform from PyIceberg as `void`, which changes the
   partition's type, and Spark reads partition values only if there are delete files. Such tables stay copy-on-write.
 - The merge of a transaction's snapshots failed for a vector of a file that the same transaction had added. The comparison of random transactions with copy-on-write found it.
+- The priority assumed that only a row change finds a conflict. An `INSERT` finds that of an earlier `UPDATE` of its transaction too, and failed with an internal error in every fault scenario.
 - From reading the code: an overwrite followed by a `DELETE` in one transaction would have dropped the vectors, and the manifest entry of a removed vector keeps its partition value after an erasure.
 
 ## Open
 
 - Compaction and erasure shuffle by partition, in steps of 1 GB per worker, and give rows new ids. Rewriting each file in place would need neither.
+- The tables of the fault suite are small, and therefore copy-on-write.
 - A row change of a durable job does not wait for, or get, priority.

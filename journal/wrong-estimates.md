@@ -45,14 +45,28 @@ The subquery stays in the plan. Replacing it by its value would save its second 
 
 ## Measurements
 
-The machine's load average was between 100 and 230, so these are counters, not times. 6 million rows per side, on 12 and on 2 cores:
+8 million rows per table, 2 workers of 2 cores with pools of 256 MB, on a machine with a load average of 70. Seconds; the range of three alternating runs, and one run for the last column.
+"Good estimate" is a query with the same rows and a filter that is estimated well. These are the cases for which the mechanisms were built, not an independent workload.
 
-| Join | Rows read on 12 cores | On 2 cores |
-| --- | ---: | ---: |
-| `NOT IN` | 30.0 million | 30.0 million |
-| Range | 24.0 million | 24.0 million |
+| Query | Good estimate | Both mechanisms | Restart alone | Neither |
+| --- | --- | --- | --- | --- |
+| Join below three correlated filters | 0.94-1.05 | 0.82-1.07 | 1.12-1.34 | 3.85, with 728 MB spilled |
+| `GROUP BY` below them | 0.41-0.75 | 0.34-0.47 | 0.47-0.55 | 0.97 |
+| Join with the one hot customer, which no sample shows | 0.77-0.90 | 0.96-1.11 | 0.80-1.05 | 2.90, with 769 MB spilled |
 
-Nothing spilled with pools of 128 MB. In that run the sample of the underestimated join was not used on 12 cores, presumably after its timeout, and the restart corrected the plan.
+So the restart gives most of the gain, and the sample saves the restart: about a quarter of the time here.
+
+**Costs.** The first plan that sampled three columns took 1.8 s on a cold master, against 0.05 s for the next. It read the columns in sequence; they are now read
+concurrently, which was not timed. A short join with a sampled filter took a median of 24.9 ms, against 23.6 ms with all three mechanisms off (200 alternating runs).
+
+A scan of one of 200 daily partitions reads as many rows with a scalar subquery or a calendar join as with a literal. With 6 million rows per side, `NOT IN` reads 30 million rows
+and a range join 24 million, on 2 cores as on 12, without spilling from pools of 128 MB.
+
+## What failed
+
+- A statement with a planning job or a restart had no stages under the id of its row in `system.jobs`, and only its last execution's counters. Its last query now has that id, and the counters add up.
+- A statement that requests a projection is optimized twice, and kept the checks of its first plan. A stage id was then out of range. The random queries found it.
+- The expected danger of the sample was a wrong correction. The observed one was its timeout: at a load average above 200, a plan apparently did without it, and the restart corrected that plan.
 
 ## Open
 
