@@ -46,14 +46,27 @@ Both tests now wait for three checkpoints of their new outputs before they send 
 
 ## Measurements
 
-None yet.
+Single runs on a shared machine with a load average of about 100, against `75268793`, on two workers of one core. They did not alternate.
+
+| Case | Before | After |
+| --- | ---: | ---: |
+| Checkpoints of 8.6 s, no statements: the longest invisibility | 17.5 s | 17.6 s |
+| The same, while three masters each pause or resume another view every 15 s | 48.3 s | 24.9 s |
+| A backfill of `max` over 15 million rows, beside a view that is created and dropped every 15 s | 46.2 s, 118 worker CPU-s | 27.6 s, 67 CPU-s |
+| The existing view's freshness p99 during that backfill | 2.3 s | 2.7 s |
+
+**Statements still cost 7 s in the second row, against a target of 1 s.** The cause was not traced. A resumed view that commits alone occupies the coordinator's only thread for one write of table metadata,
+which takes 4 s there. The existing view's freshness had not suffered from the backfill before, because a large first scan already ran beside the checkpoints; the gain is that statements no longer repeat it.
+The backfill is still 33 times its batch query, and stores 450 MB for 1,000 groups.
+
+The six fault scenarios reported no violation of a stream's promise with this design. Not measured: 1,000 views, a hot key beside another view, the CPU shares of two resource groups, and the gain of the size check below.
 
 ## What remains
 
 - `ALTER SOURCE`, and an output that connects or separates two jobs, still restart the job. So does a checkpoint's timeout, also of one deployment.
 - A slow reader delays its view. It could fall back to its cursor, as a paused one does.
 - The stateless operators of a shared reader run in one resource group, until their output is slow enough to be left alone.
-- The coordinator is one thread, so planning the scan of a large table delays the next barrier.
+- The coordinator is one thread, so one deployment's commit, or the planning of its scan, delays the next barrier of the others.
 
 ## The size check of a hot key
 

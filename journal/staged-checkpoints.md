@@ -43,11 +43,35 @@ is unsafe now that a commit can omit a stale output's acknowledgements.
 
 ## Measurements
 
-None yet.
+Three masters and two workers of two cores, three views and a sink, 10,000 events/s, an interval of 100 ms. Garage is behind a proxy that adds 30 ms, and 1 s to 1% of the requests.
+One run of 26 s for each setting, at the same time, on a shared machine with a load average of about 100.
+
+| `checkpoint_storage` | `'blob_store'` | `'masters'` |
+| --- | ---: | ---: |
+| Freshness p50; p99 | 1.52 s; 2.61 s | 0.31 s; **0.54 s** |
+| Checkpoint duration p50; maximum | 752 ms; 1,362 ms | 108 ms; 300 ms |
+| Checkpoints | 30 | 197 |
+| CPU seconds of the three masters, including the polling query | 16.9 | 44.5 |
+| The same per checkpoint | 0.56 | 0.23 |
+| CPU seconds of the workers; of Garage | 15.1; 21.0 | 30.4; 5.3 |
+
+The masters work more because they commit 6.6 times as often. The two settings were not compared at an equal rate of checkpoints, and the staged bytes per event were not counted.
+
+While Garage was paused for 40 s, a view hid events for at most **3.3 s**, against 42 s before. The target was 0.5 s, which the interval of 2 s in that run excludes.
+
+The fault scenario ran once, with no violation. It is not in the default list while the option is off:
+
+```sh
+scripts/test.sh -pl fault-tests -am -Dtest=FaultScenarioTest -Dfaults.scenarios=STAGED_CHECKPOINTS
+```
+
+**Its pause of 2 minutes showed a limit that the single view had not.** The jobs stopped committing, and restarted every 31 s with "could not read table metadata". The likely cause is that a commit
+reads an older manifest, which has been uploaded and is not in the master's cache. Nothing was lost, but those outputs waited for the store.
 
 ## What remains before it can be the default
 
 - Measure the masters at 400,000 events/s with a sink on 200 workers, and the Raft commit latency beside the fsyncs on a real disk. Neither has run.
+- Keep the metadata that a job's next commit needs in its master's memory, so that it survives a long outage.
 - A power loss has not been tested: the fault suite's tmpfs cannot lose unsynced writes. A full quota is tested only in `StagingServiceTest`.
 - A master votes before it has copied the batches that it lacks, and the removal of a master does not wait for the copies. Each leaves about a second in which a second lost disk could take a file's only copy,
   if the third master had missed that file.
