@@ -117,10 +117,13 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Sort, top-N and window functions](sort-and-window.md)
 - [Sorting on all cores](parallel-sort.md)
 - [JSON, regular expressions and other slow kernels](function-kernels.md)
+- [Timing every operation against DuckDB](kernel-matrix.md)
+- [Partitioning the input of a large partial aggregation](deferred-aggregation.md)
 
 ## Tables and files
 
 - [Parquet encodings and the column cache](parquet-encodings.md)
+- [The sort and the writer of a wide join](parquet-writer.md)
 - [Scans and the column cache at 170 million rows per core](column-cache.md)
 - [Reuse of partial aggregates](aggregate-reuse.md)
 - [Top-N bounds in scans](top-n-pruning.md)
