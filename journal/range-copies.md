@@ -39,6 +39,9 @@ Every answer was right. Times from these runs mean nothing, so only bytes are gi
 
 With a complete replica of every segment, pulling costs 1 + 5/6 on 6 workers. Range copies cost 1: a sixth goes to a second holder instead of staying local.
 
+In the [trial on separate machines](trial-runs.md), 0.68 to 1.05 bytes were sent per sealed byte. That shows no gain by itself: the earlier design sent 0.86 to 1.07 there, because only a third of its bytes got a replica,
+and many other changes came at once. Whole replicas still took 1.2 to 4 GB in 300 s; the inputs of joins with a projection are one source of them. No time was compared.
+
 ## Costs and limits
 
 - A holder writes its range to disk and reads it back, about 1 ns per byte, also for a query that ends before the writer would have sent a replica. A query's copies stay in memory for 1.5 s first.

@@ -64,3 +64,89 @@ Their p99 was 5.8 s, so the streams did not share the collapse.
 **Answers.** The trial shows the same shares and the same byte ratios as 40 workers did (tasks 25%, reads from peers 15 to 29%, 1.8 device bytes), so it can stand in for them.
 It also shows a bound that no scheduler can move. Without projections, q14, q15 and q16 take 59, 114 and 38 CPU-seconds in tasks, so the heavy arrivals alone need about 1,100 of the 2,100 CPU-seconds that 300 s offer.
 With two more seconds of byte costs for each second of tasks, the offered load is about twice the capacity, and the builder that would lower it never gets a turn.
+
+## After the redesigns, from a new load: `afec5909`
+
+This commit has the placement map, the shard store, claims, projections in the shards, range copies and new kernels. **Their gains are not separated.** The arrivals were the same; the machines were new, and some lacked AVX-512.
+
+**It is still overloaded.** 247 of 312 queries had finished after 590 s, against 161, and 40 never did. All 271 answers, both batch outputs and all views were right. Loading took 604 s, now with second replicas.
+
+| | First 300 s | Measured 300 s | Idle cluster afterwards |
+| --- | --- | --- | --- |
+| All queries: p50; p95, s | 3.4; 337 | 25; infinite | |
+| Short: p50; p95 | 1.3; 34 | 5.9; infinite | p95 0.56 |
+| Medium: p50; p95 | 69; 228 | 95; infinite | p95 5.1 |
+| Heavy: p50 | 350 | Infinite | q14 8.7, beside the builds |
+| Nightly join, s | 578, for the whole run | | 70 |
+
+The new tables showed three causes while the run was still going. Each is a matter of coordination, not of bytes.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| Lookups of 0.3 CPU-seconds took 34 to 66 s. `system.stage_workers` showed that one's tasks had *started* 60 s after its submission | A worker of one core ran at most 16 query tasks. Claimed tasks last for a whole stage, and jobs that share a core equally end together | A job without a running task is bounded only by the memory slots, here 66. Claimed tasks also became shorter |
+| Two builds got 9 CPU-seconds in 60 s. A part of 124 million rows took 39 to 130 s under load, and 9 to 13 s on the idle cluster | A build was a query, and the query with the most CPU time runs last. Those that waited for it kept the load high | Builds have a CPU share of their own, with twice the weight of the default group |
+| q14 and q15 ran with 2 of 11 parts, and medium queries were queued for minutes behind them | They decided by their shuffled bytes whether to wait, and those are few. Admission counted data as uncached until a query had read it | Statements count their scan, and admission allows for what the load has stored |
+
+Our first guess for the lookups was a slow worker, because they all ended at once. All eight workers had the same collector, task and stolen time.
+
+The load sent 158 GB for 37 GB of tables: 40 to the store, 44 to second replicas, 35 forwarded to first ones, 23 read from peers, and 13 as replicas of the writers' spills.
+
+## After a restart, with complete projections: `16d32a7f`
+
+The same machines and tables. All masters and workers were stopped and started on this commit, which has the three changes above, and the load began a minute later with seed 72. **The projections had been completed on the idle cluster and survived the restart,
+and this seed has 268 arrivals instead of 312.** So the run shows the steady state. It does not show whether the changes let a new cluster reach it, and it is no measurement of their own gains.
+
+**Every condition holds, and p95 is 13.8 s, against a target of 4 and a calculated limit of about 2.** All 325 statements succeeded, and 272 answers, 9 batch outputs and all views were right.
+
+| | First 300 s | Measured 300 s | Idle cluster | Target |
+| --- | --- | --- | --- | --- |
+| All queries: p50; p95; p99, s | 2.2; 52; 80 | **0.54; 13.8; 26.8** | | p95 4 |
+| Short: p50; p95 | 0.81; 20 | 0.23; 1.5 | p95 0.28 | p95 0.5 |
+| Medium: p50; p95 | 16; 52 | 5.3; 13.6 | p95 3.2 | p95 2 |
+| Heavy: p50; slowest | 42; 96 | 13.4; 27.6 | q15 5.3, q16 6.4 | |
+| p95 in the 60 s after the kill | | 23.8 | | |
+| Nightly join, median | 86 | 51 | 27.7 | 35 alone, and twice that |
+| Freshness p50; p99 | | 2.3; 11.9, or 4.5 outside the recovery | | p99 2 |
+
+Measured interval; times are medians in seconds since the submission. The limits are those calculated for 40 workers of the same density. Shares cover all cores from the stage's start to its end, other jobs included.
+"Sending" is the network threads, the kernel and the tunnel.
+
+| Phase (executions) | Job took | Limit | Task CPU per core | 50% | Last | Tasks | Sending | File threads | JIT, GC | Stolen | Idle | The last worker |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| Nightly join and write (5) | 50.8 | | 7.3 | 49.1 | 50.6 | 39% | 18% | 12% | 8% | 7% | 15% | 1.08 times the rows. The writers waited for 97 task-seconds, mostly for the store |
+| q14, join (5) | 18.8 | 0.6 | 1.3 | 5.2 | 18.8 | 46% | 20% | 12% | 11% | 8% | 1% | 1.1 times the rows. Three runs also scanned the events until 17 s, probably for missing buckets; the two fastest took 2.7 and 5.7 s |
+| q15, aggregation and join (4) | 10.9 | 2.1 | 2.9 | 9.2 | 10.4 | 44% | 22% | 12% | 10% | 8% | 3% | The same rows and CPU time |
+| q16, second scan (4) | 8.7 | 2.2 | 3.5 | 6.3 | 8.4 | 52% | 17% | 12% | 10% | 7% | 1% | The same rows and CPU time |
+| q11, a medium query (4) | 8.0 | | 0.5 | 6.1 | 8.0 | 35% | 27% | 13% | 9% | 12% | 2% | The same rows; always the same worker, which sent for 33% of its time |
+| **All queries** | p95 13.8 | 2.1 | | | | 38% | 19% | 13% | 8% | 7% | 14% | |
+
+## The three runs side by side
+
+| Measured 300 s | Before | After a new load | After the restart |
+| --- | ---: | ---: | ---: |
+| Task CPU-seconds | 753 | 1,000 | 896 |
+| Other busy CPU-seconds, per task second | 1.74 | 1.08 | 1.06 |
+| Asked of local disks; read by the devices, GB | 127; 277 | 145; 161 | 141; 152 |
+| Device bytes per byte asked for | 2.18 | 1.11 | 1.08 |
+| Read from peers, GB; share of the cache reads | 15.6; 14% | 11.1; 8% | 9.5; 7% |
+| Written to the disk caches, GB | 20 | 13 | 12 |
+| Sealed segments; whole replicas, GB | 12.0; 4.1 | 15.3; 4.0 | 5.2; 1.2 |
+| Sent by the machines, GB | 35 | 37 | 30 |
+| Checkpoint duration p50; p99, s | 1.4; 5.8 | 1.0; 3.1 | 0.9; 2.8 |
+
+The device ratios here are computed from the counters. The reports of the last two commits print 1.06 and 0.79, because they count the reads of projections twice.
+
+**The collector.** A heap of 2,500 MB was below the range of the [options for medium heaps](dense-run.md), and marked continuously: 47 of one worker's 92 collector seconds. In the last run, workers 1, 3, 5 and 7 had those options.
+After about 440 s they had spent 12.8 to 13.4 s in the collector, and the others 21.9 to 23.9 s: a gain of 2% of a core, with 10.5 full collections against 7.5. The launcher now sets them from 2,500 MB.
+
+## What stands in the way
+
+1. **Heavy queries are too slow even alone.** q15 and q16 take 23 and 28 CPU-seconds in tasks, which is 3 to 3.5 s on 8 cores, and 5.3 and 6.4 s with their reads. A p95 of 4 s needs about half of that work.
+2. **Half of the busy time is still outside tasks.** Of the 30 GB sent, 12 go to the store, 9.5 are reads from peers, 3.8 fill replicas and 3.6 are shuffles.
+   Most reads from peers are scans on a worker without the shard. q11 runs as 16 key ranges, which ignore the map; the other sources were not traced.
+   The file threads' 13% was not divided between the disk and the blob store's client.
+3. **The minutes after the kill.** Four of the six heavy queries over 17 s arrived in the 65 s after it, and the workers counted 7 missing buckets. Only 112 to 118 of each part's 128 buckets had been reported with a second replica when the run began; why was not traced.
+4. **A restart costs 5 minutes.** The compiler took 11% of the cores in the first 300 s, and the tasks ran slower code meanwhile.
+5. **The start from a new load has not been run again.** It is the first thing to repeat.
+
+All three runs together took 55 core-hours. Starting the machines and generating the files takes 4 minutes, the load 10, and the run with its checks 14.
