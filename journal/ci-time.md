@@ -16,7 +16,7 @@
 
 ## The first full run missed the goal of 15 minutes
 
-It took 1,766 s, on a machine that nine people used meanwhile, so the CPU times include their work. 30 tests failed, among them all scenarios, and two waited for a timeout of 300 s.
+It took 1,766 s, on a machine that ran other builds and tests meanwhile, so the CPU times include those. 30 tests failed, among them all scenarios, and two waited for a timeout of 300 s.
 `target/test-logs/phases` has these figures for every run.
 
 | Phase | Start | End | CPU seconds of the machine |

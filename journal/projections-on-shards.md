@@ -19,11 +19,11 @@ On 8 such workers under the main job's load, 0.7 GB were built in 10 minutes, an
 | Who may run its task? | Any worker. Replicas claim it first, and others read it from a replica | A misplaced task costs one bucket's bytes instead of a scan. Five ways of keeping tasks on their holders were deleted |
 | Who knows the parts? | The masters' log. Workers delete the buckets of a part that it lacks | A worker that returns after an erasure needs neither the part's file list nor a lookup of each file |
 | When is a part built? | At the second statement, which waits for it | Its rows then cross the network once for all concurrent statements |
-| In which class? | Interactive | Least attained service puts a long build behind all other queries, and ahead of batch jobs |
+| In which class? | Interactive, with a CPU share of its own and twice the default weight | Statements wait for it, so it must not wait for them |
 | How large is a part? | A million rows per bucket | About 6 parts instead of 66 for the events, and a column of a bucket is about 1 MB |
 
-A statement waits only if its shuffle, plus those of the earlier statements that did not wait, is at least a quarter of the remaining build. A join that keeps an eighth
-of the events therefore runs beside the build once, and the next one waits.
+A statement waits only if its scan and shuffle, plus those of the earlier statements that did not wait, cost at least a tenth of the remaining build.
+A projection is built only for statements that shuffle at least a sixteenth of the rows that they scan: q06 shuffles fewer, and its build would not have paid back.
 
 ## Options that were only calculated
 
@@ -53,10 +53,16 @@ Two builds of one bucket, such as a repeated task's, have the same rows in anoth
 - Skipping by the run column failed with 40 values: values beyond the 16th share a run, whose bounds prove nothing. The old scanner then decoded only the filter's column, but this one
   loads whole extents in advance, and read 25 of 40 rows of every column. Each value that a block can have is now tried against the filter.
 - Deciding for each input stage whether it has parts could have counted rows twice, if a master learned of a part between the layouts of two inputs. One decision now covers all inputs.
+- Builds first ran as ordinary queries, because least attained service would put them behind other queries and ahead of batch jobs. In [the trial](trial-runs.md) two builds got 9 CPU-seconds
+  in 60 s, because the queries that did not wait for them kept the cores busy.
+- The first rule for waiting compared only the shuffle with a quarter of the build. q14 and q15 shuffle few bytes and scan many, so they never waited.
+- A part was refused only if one bucket exceeded its share by 16,384 rows. A table with many small parts hid a frequent key in all of them; the tolerance is now 4,096.
+- The uncommitted files of a transaction could enter a part. They now enter none.
+- With claims, each bucket of a shuffle was one request to each producer. The buckets of one claim now share their requests.
 
 ## Limits
 
 - A part has no row positions, so a deletion vector invalidates it, and a sparse `DELETE` invalidates all parts.
-- A shuffle into buckets has 16 to 32 partitions per core, and a consumer requests each bucket from each producer. Grouping them by worker would need a map version in the plan.
+- A shuffle into buckets has 16 to 32 partitions per core, and a consumer sends each producer one request per claim. Grouping them by worker would need a map version in the plan.
 - A master still lays out the scan of all covered files, in case a bucket is missing. That grows with the splits.
 - Parts are evicted by the store's order and by idle time, not by the time that they save. A declared key is not implemented.
