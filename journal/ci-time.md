@@ -33,6 +33,19 @@ It took 1,766 s, on a machine that ran other builds and tests meanwhile, so the 
 - The archives that share port 6000 still run in sequence.
 - The classes that inject no fault were not moved in process. They would lose their heap limits, for an estimated 1% of the run's time.
 
+## The second full run passed, and missed it too
+
+`3446f4a7` took 1,836 s for 3,863 tests, on a virtual machine with up to 45% of steal time.
+
+| Phase | Start | End | CPU seconds of the machine |
+| --- | ---: | ---: | ---: |
+| Static checks | 24 s | 536 s | 11,876 |
+| Fault scenarios | 24 s | 947 s | 18,910 |
+| Archives, other fault tests, clients, unit and SQL tests | 947 s | 1,836 s | 18,363 |
+
+`master` is no longer the last module. The scenarios took 923 s, against about 400 s at `75268793` on an idle machine. How much of that is the host, and how much a slower recovery, is not separated.
+The run uses about 37,800 CPU seconds, which are 20 minutes of 32 cores, so no order of the phases reaches 15 minutes on this host.
+
 ## JVM options, not chosen
 
 Compiler threads used about a quarter of a test JVM's CPU time. One run each of four classes of `master` in one JVM, concurrently, at a load of 60 to 80 on 28 cores:
