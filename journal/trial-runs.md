@@ -4,7 +4,7 @@
 
 Written before the first cluster started.
 
-1. Do 8 workers of one core, with the user's data per core, show the collapse that 40 did: a p95 of a minute, a quarter of the cores for tasks, reads from peers
+1. Do 8 workers of one core, with the same data per core, show the collapse that 40 did: a p95 of a minute, a quarter of the cores for tasks, reads from peers
    and 1.7 transfers per shuffled byte? If so, a trial of 44 cores can replace a run of 176 for daily questions.
 2. Do the cluster's own counters give the same picture as sampling `/proc` from outside did?
 3. What do the placement map, the shard store and claims change in that table, on the same arrivals?
@@ -120,7 +120,7 @@ Measured interval; times are medians in seconds since the submission. The limits
 | q11, a medium query (4) | 8.0 | | 0.5 | 6.1 | 8.0 | 35% | 27% | 13% | 9% | 12% | 2% | The same rows; always the same worker, which sent for 33% of its time |
 | **All queries** | p95 13.8 | 2.1 | | | | 38% | 19% | 13% | 8% | 7% | 14% | |
 
-## The three runs side by side
+## The first three runs side by side
 
 | Measured 300 s | Before | After a new load | After the restart |
 | --- | ---: | ---: | ---: |
@@ -139,6 +139,72 @@ The device ratios here are computed from the counters. The reports of the last t
 **The collector.** A heap of 2,500 MB was below the range of the [options for medium heaps](dense-run.md), and marked continuously: 47 of one worker's 92 collector seconds. In the last run, workers 1, 3, 5 and 7 had those options.
 After about 440 s they had spent 12.8 to 13.4 s in the collector, and the others 21.9 to 23.9 s: a gain of 2% of a core, with 10.5 full collections against 7.5. The launcher now sets them from 2,500 MB.
 
+## From a new load again: `e48a7434`
+
+**Question.** Does a cluster recover from the cold start under load, now that builds have their own CPU share, heavy statements wait for them, and busy workers no longer take the scan tasks of available replicas?
+The run used seed 71 on new machines, all workers with AVX-512, and a report that counts the reads of projections once (`ed89a92d`). Loading took 542 s, and the arrivals began about 45 s later.
+
+**It does not recover within 600 s.** The projections of q14 and q15 were complete after 247 s, but the cores stayed busy and the queue remained. 258 of 312 queries had finished after 590 s, against 247 on `afec5909`.
+
+| | First 300 s | Measured 300 s | Idle cluster afterwards |
+| --- | --- | --- | --- |
+| All queries: p50; p95, s | 4.8; 353 | **8.5; infinite** | |
+| Short: p50; p95 | 1.8; 63 | 1.1; 19 | p95 0.32 |
+| Medium: p50; p95 | 83; 133 | 85; infinite | p95 3.2 |
+| Heavy: p50 | 365 | Infinite | q14 4.5 and 13.8 |
+| Live: p50; p95 | 1.9; 37 | 1.5; 20 | |
+| Nightly join, s | 363 | 165 | 31.1 |
+| Freshness p50; p99, s | | 2.3; 4.7, or 3.8 outside the recovery | |
+| Checkpoint duration p50; p99, s | 1.0; 2.0 | 1.1; 2.9 | |
+
+**Two checks failed.** 33 of 351 statements were unfinished at the end, 22 heavy and 11 medium queries, and the nightly join took 5.3 times its time alone, against a limit of 2.
+The others held: all 278 answers, 3 batch outputs and all views were right, the producer kept its rate, and the streams resumed 4.5 s after the kill.
+
+| Share of the workers' cores | Tasks | Network threads | File threads | JIT, GC | Kernel and tunnel | Stolen | Idle |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| First 300 s | 41% | 7% | 10% | 15% | 16% | 11% | 1% |
+| Measured 300 s | 43% | 6% | 12% | 11% | 16% | 12% | 0% |
+
+Times are medians in seconds since the submission, which follows a statement's wait for projections.
+
+| Phase (executions that finished) | Interval | Job took | Queued | Task CPU per core | 50% | Last | The last worker |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | --- |
+| Nightly join and write (1) | First | 360 | 0 | 21.6 | 351 | 360 | 0.9 times the rows |
+| q14, join (3) | First | 286 | 200 | 4.1 | 276 | 286 | The same rows |
+| q15, scan and aggregation (1) | First | 260 | 80 | 9.9 | 183 | 206 | The same rows |
+| q16, second scan (4) | First | 120 | 14 | 3.8 | 113 | 117 | The same rows |
+| Nightly join and write (1) | Measured | 139 | 0 | 8.0 | 134 | 139 | The replaced worker, with 0.2 times the rows |
+| q10, scan (3) | Measured | 287 | 158 | 0.8 | 245 | 271 | 0.6 times the rows, and the same worker all 3 times |
+| q11, a medium query (6) | Measured | 89 | 0 | 0.5 | 62 | 88 | The same rows |
+
+| GB in 300 s | First | Measured |
+| --- | ---: | ---: |
+| Asked of the disk caches; of segment files | 113; 13 | 167; 11 |
+| Read by the devices; per byte asked for | 140; 1.12 | 202; 1.13 |
+| Read from a peer's cache | 12.0 (11%) | 17.0 (10%) |
+| Read on a worker that is not a replica | 11.3 | 15.2 |
+| Read from projections | 0 | 20.4 |
+| Written to disk caches | 20 | 15 |
+| Sealed segments; read by other workers; sent as replicas | 23.0; 19.2; 1.9 | 25.3; 11.3; 5.1 |
+| Sent by the machines | 45 | 46 |
+
+| Projection | Build time of each part, s | Complete after, s |
+| --- | --- | ---: |
+| Events, 3 columns, one part of 91 million rows; its `use_count` stayed 0 | 16 | 58 |
+| Route plans, 2 parts of about 89 million rows | 46, 47 | 135 |
+| Events, 5 columns, 11 parts of about 124 million rows | 26, 20, 30, 18, 16, 12, 12, 12, 14, 13, 12 | 247 |
+| Events, 11 columns, one part of 91 million rows; its `use_count` stayed 0 | 25 | 449 |
+| After the kill: 128 lost buckets of 9 parts | 0.9 to 5.6 | 510 |
+
+**Builds now progress under load:** a part of 124 million rows took 12 to 30 s, against 39 to 130 s. The remaining observations were not traced to their causes.
+
+- **Heavy statements waited, and still shuffled both tables.** Three that arrived at 42 to 57 s were submitted at 135 s, when the route plans were complete but the events had at most 3 of 11 parts. They were then queued for 80 to 200 s.
+  Two more were submitted at 248 s, just after the last part, and also had separate scan stages for both tables; that q15 took 107 CPU-seconds. No q14 or q15 that arrived after 161 s finished.
+- **The admission queue did not drain.** It held 5 queries at 200 s, 13 at 290 s, 21 at 440 s and 17 at 595 s, all because "other large jobs are running". Between 9 and 25 queries were running at those times.
+- **Second replicas lag.** Some parts of the events had no replicated bucket at 440 s, over 3 minutes after the last build. The kill then lost 128 buckets, and the workers counted 62 misses. No part had more than 96 of 128 buckets replicated at 595 s.
+
+The run took 21 core-hours.
+
 ## What stands in the way
 
 1. **Heavy queries are too slow even alone.** q15 and q16 take 23 and 28 CPU-seconds in tasks, which is 3 to 3.5 s on 8 cores, and 5.3 and 6.4 s with their reads. A p95 of 4 s needs about half of that work.
@@ -147,6 +213,6 @@ After about 440 s they had spent 12.8 to 13.4 s in the collector, and the others
    The file threads' 13% was not divided between the disk and the blob store's client.
 3. **The minutes after the kill.** Four of the six heavy queries over 17 s arrived in the 65 s after it, and the workers counted 7 missing buckets. Only 112 to 118 of each part's 128 buckets had been reported with a second replica when the run began; why was not traced.
 4. **A restart costs 5 minutes.** The compiler took 11% of the cores in the first 300 s, and the tasks ran slower code meanwhile.
-5. **The start from a new load has not been run again.** It is the first thing to repeat.
+5. **A start from a new load stays overloaded** for at least 600 s, although its projections are complete after 247 s. Items 1 to 4 describe the run after the restart.
 
-All three runs together took 55 core-hours. Starting the machines and generating the files takes 4 minutes, the load 10, and the run with its checks 14.
+The first three runs together took 55 core-hours. Starting the machines and generating the files takes 4 minutes, the load 10, and the run with its checks 14.
