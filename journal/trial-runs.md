@@ -142,7 +142,7 @@ After about 440 s they had spent 12.8 to 13.4 s in the collector, and the others
 ## From a new load again: `e48a7434`
 
 **Question.** Does a cluster recover from the cold start under load, now that builds have their own CPU share, heavy statements wait for them, and busy workers no longer take the scan tasks of available replicas?
-The run used seed 71 on new machines, all workers with AVX-512, and a report that counts the reads of projections once (`ed89a92d`). Loading took 542 s, and the arrivals began about 45 s later.
+The run used seed 71 on new machines, all workers with AVX-512, and a report patched to count the reads of projections once. Loading took 542 s, and the arrivals began about 45 s later.
 
 **It does not recover within 600 s.** The projections of q14 and q15 were complete after 247 s, but the cores stayed busy and the queue remained. 258 of 312 queries had finished after 590 s, against 247 on `afec5909`.
 
