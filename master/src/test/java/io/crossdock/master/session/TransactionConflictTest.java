@@ -138,6 +138,19 @@ class TransactionConflictTest {
     assertThat(runSql(session, "TABLE staging")).containsExactlyInAnyOrder("1", "2");
   }
 
+  /** With this many files, the table's metadata answers {@code count(*)}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT OVERWRITE t", "CREATE OR REPLACE TABLE t AS"})
+  void replacementAfterAMetadataCountConflictsWithAnInsert(String write) {
+    runSql(
+        session,
+        "CREATE TABLE t WITH (partitioning = 'id') AS SELECT id FROM generate_series(1, 600) g(id)");
+    runSql(session, "BEGIN; " + write + " SELECT 1 AS id LIMIT (SELECT count(*) FROM t)");
+    runSql(other, "INSERT INTO t VALUES (-1)");
+    assertSqlState(session, "COMMIT", "40001");
+    assertThat(runSql(session, "SELECT id FROM t WHERE id < 0")).containsExactly("-1");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

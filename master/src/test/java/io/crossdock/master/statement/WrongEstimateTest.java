@@ -198,6 +198,27 @@ class WrongEstimateTest {
   }
 
   @Test
+  void findsAnotherRangeForTheSameValueAboveAnOuterJoin() {
+    runSql(
+        session,
+        """
+        CREATE TABLE small_days WITH (partitioning = 'd') AS
+        SELECT DATE '2025-01-01' + (i / 210000)::integer AS d FROM generate_series(0, 2099999) g(i);
+        CREATE TABLE large_days WITH (partitioning = 'd') AS
+        SELECT DATE '2025-01-01' + (i / 12000000)::integer AS d FROM generate_series(0, 119999999) g(i);
+        CREATE TABLE order_ids AS SELECT * FROM (VALUES (1), (2)) v(id);
+        CREATE TABLE due_days AS SELECT 1 AS id, DATE '2025-01-02' AS d\
+        """);
+    String query =
+        """
+        SELECT o.id || ': ' || count(*) FROM order_ids o
+        LEFT JOIN (SELECT DISTINCT s.id, s.d FROM due_days s JOIN small_days e ON e.d = coalesce(s.d, DATE '2025-01-05')) s
+        ON s.id = o.id JOIN large_days l ON l.d = coalesce(s.d, DATE '2025-01-05') GROUP BY o.id\
+        """;
+    assertThat(runSql(session, query)).containsExactlyInAnyOrder("1: 12000000", "2: 12000000");
+  }
+
+  @Test
   void reportsTheErrorOfASubquery() {
     assertSqlState(
         session,

@@ -4,6 +4,7 @@ import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.vector.RowBatch;
@@ -119,6 +120,12 @@ public final class PlanEvaluator {
       StatementScope scope,
       Cancellation cancellation,
       Consumer<List<ScalarValue>> rowConsumer) {
+    // The optimizer removes a scan whose result is in the table's metadata, which is still a read.
+    for (PlanNode.TableScan scan : root.findNodes(PlanNode.TableScan.class)) {
+      if (scan.source() instanceof ScanSource.IcebergTable table) {
+        scannedVersions.add(table.metadataLocation());
+      }
+    }
     DistributedPlan plan =
         new PlannedQuery(
                 new LogicalPlan(root, List.of(), List.of()),

@@ -59,7 +59,10 @@ public final class SubqueryRanges {
   private final ExpressionSimplifier simplifier;
   private final Function<PlanNode, List<ScalarValue>> evaluator;
   private final Map<Integer, List<Expression>> boundsByScanId = new HashMap<>();
-  private final Map<Expression, List<ScalarValue>> rangesByValue = new HashMap<>();
+  private final Map<RangeKey, List<ScalarValue>> rangesByKey = new HashMap<>();
+
+  /** The range depends on {@code source} too: an outer join adds NULLs to the same columns. */
+  private record RangeKey(PlanNode source, Expression value) {}
 
   /** {@code evaluator} returns the one row of a logical plan. */
   public SubqueryRanges(
@@ -132,11 +135,14 @@ public final class SubqueryRanges {
             || value.type().getPhysicalType() == PhysicalType.LONG
             || value.type().equals(DataType.TEXT))
         || !isWorthEvaluating(source, scan, operator)
-        || !scanPlanner.isClustered(scan, key)
-        || (rangesByValue.size() == MAX_QUERY_COUNT && !rangesByValue.containsKey(value))) {
+        || !scanPlanner.isClustered(scan, key)) {
       return;
     }
-    List<ScalarValue> range = rangesByValue.computeIfAbsent(value, _ -> findRange(source, value));
+    RangeKey rangeKey = new RangeKey(source, value);
+    if (rangesByKey.size() == MAX_QUERY_COUNT && !rangesByKey.containsKey(rangeKey)) {
+      return;
+    }
+    List<ScalarValue> range = rangesByKey.computeIfAbsent(rangeKey, _ -> findRange(source, value));
     if (range.isEmpty()) {
       return;
     }
