@@ -49,6 +49,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- scripts/test.sh runs the static analysis in another directory, beside the tests. -->
     <crossdock.buildDirectory>target</crossdock.buildDirectory>
+    <!-- With the default inlining limits, C2 takes 35 to 48% of a test JVM's CPU time; see journal/ci-time.md. -->
+    <crossdock.testJvmOptions>-XX:FreqInlineSize=50 -XX:MaxInlineLevel=6 -XX:InlineSmallCode=1000</crossdock.testJvmOptions>
     <kafka.version>4.4.0</kafka.version>
     <!-- Disabled checks: vectors are mutable arrays by design, wire formats use ordinals, and
          asynchronous code attaches its own failure handlers to futures. -->
@@ -245,7 +247,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
+          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g ${crossdock.testJvmOptions}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <crossdock.launcher>${project.basedir}/../bin/crossdock</crossdock.launcher>

@@ -27,19 +27,20 @@ run_on_cores() (
   "$@"
 )
 
-# Prints the CPU seconds that the machine has used. Nodes are not children of this script, so `times` would omit them.
+# Prints the machine's used, idle and stolen CPU seconds. Nodes are not children of this script, so `times` would omit them.
 read_machine_cpu_seconds() {
-  awk '$1 == "cpu" { printf "%d", ($2 + $3 + $4 + $7 + $8) / 100 }' /proc/stat 2>/dev/null || echo 0
+  awk '$1 == "cpu" { printf "%d %d %d\n", ($2 + $3 + $4 + $7 + $8) / 100, ($5 + $6) / 100, $9 / 100 }' /proc/stat 2>/dev/null || echo 0 0 0
 }
 
 # Runs the command $2..., and adds its times to $log_directory/phases. In this subshell, `wait` sees only the phase's jobs.
 run_phase() (
-  local name=$1 start_seconds=$SECONDS start_cpu_seconds
+  local name=$1 start_seconds=$SECONDS before after
   shift
-  start_cpu_seconds=$(read_machine_cpu_seconds)
+  read -r -a before < <(read_machine_cpu_seconds)
   "$@"
-  printf '%-18s from %4d s to %4d s; the machine used %5d CPU seconds meanwhile\n' "$name" $start_seconds $SECONDS \
-    $(($(read_machine_cpu_seconds) - start_cpu_seconds)) >>"$log_directory/phases"
+  read -r -a after < <(read_machine_cpu_seconds)
+  printf '%-18s from %4d s to %4d s; CPU seconds of the machine: %5d used, %5d idle, %5d stolen\n' "$name" $start_seconds $SECONDS \
+    $((after[0] - before[0])) $((after[1] - before[1])) $((after[2] - before[2])) >>"$log_directory/phases"
 )
 
 # Runs Maven with the log $log_directory/$1.log. Prints the time of each test class, or the whole log after a failure.
@@ -54,7 +55,7 @@ run_step() {
     # The run ends with these lines, so that a truncated output still names the cause.
     {
       echo "FAILED: $name; see $log_file"
-      grep --text -E '^(\[ERROR\]  +[A-Z]|VIOLATION )' "$log_file" | cut -c -500 | awk '!seen[$0]++ && ++count <= 6' || true
+      awk -f scripts/summarize-failures.awk "$log_file"
     } | tee -a "$log_directory/failures"
   fi
 }

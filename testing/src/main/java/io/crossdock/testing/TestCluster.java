@@ -34,6 +34,17 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
       List.of(
           "--workers=2", "--worker-cores=2", "--worker-memory=768MB", "--masters=3", "--brokers=0");
 
+  /**
+   * A test's node exits before full inlining has repaid its compilation time, and uses only a part
+   * of its heap; see journal/ci-time.md.
+   */
+  public static final List<String> SHORT_RUN_JVM_OPTIONS =
+      List.of(
+          "-XX:FreqInlineSize=50",
+          "-XX:MaxInlineLevel=6",
+          "-XX:InlineSmallCode=1000",
+          "-XX:-AlwaysPreTouch");
+
   private final LocalCluster cluster;
   private final Thread cleanupHook = new Thread(this::removeCluster);
   private Map<String, String> environment = Map.of();
@@ -58,11 +69,15 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
         Files.createTempDirectory(parent, name + "-"), List.copyOf(optionsByName.values()));
   }
 
-  /** Runs {@code cluster start} with exactly {@code options} on a new or existing directory. */
+  /** Runs {@code cluster start} with {@code options} and {@link #SHORT_RUN_JVM_OPTIONS} on a new or existing directory. */
   public static TestCluster startIn(Path directory, List<String> options) {
     TestCluster testCluster = new TestCluster(new LocalCluster(directory));
     Runtime.getRuntime().addShutdownHook(testCluster.cleanupHook);
-    testCluster.cluster.startCluster(options);
+    testCluster.cluster.startCluster(
+        Stream.concat(
+                SHORT_RUN_JVM_OPTIONS.stream().map(option -> "--jvm-option=" + option),
+                options.stream())
+            .toList());
     testCluster.environment = testCluster.cluster.readEnvironment();
     return testCluster;
   }

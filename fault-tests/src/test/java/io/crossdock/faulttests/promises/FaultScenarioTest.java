@@ -1,7 +1,10 @@
 package io.crossdock.faulttests.promises;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Ordering;
+import com.google.common.io.MoreFiles;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.testing.Prerequisites;
@@ -32,6 +35,7 @@ class FaultScenarioTest {
       "unshare --user --map-root-user --mount --net --pid --fork --kill-child --mount-proc";
   private static final int PROCESSORS_PER_SCENARIO = 5;
   private static final int TIMEOUT_MINUTES = 20;
+  private static final int REPORTED_WARNING_COUNT = 5;
 
   /** Staged checkpoints are off by default, so their scenario runs only on request. */
   private static final String DEFAULT_SCENARIOS = "(?!STAGED_CHECKPOINTS).*";
@@ -106,12 +110,30 @@ class FaultScenarioTest {
     try {
       assertThat(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES) && process.exitValue() == 0)
           .withFailMessage(
-              "%s with seed %d failed; see %s%n%s",
-              scenario, SEED, outputDirectory, Files.readString(reportFile))
+              "%s with seed %d failed; see %s%n%s%s",
+              scenario, SEED, outputDirectory, Files.readString(reportFile), readLastWarnings(outputDirectory))
           .isTrue();
     } finally {
       process.destroyForcibly();
     }
     return outputDirectory;
+  }
+
+  /** Returns the last warnings of each master and worker, for a run whose files are not kept. */
+  private static String readLastWarnings(Path outputDirectory) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (Path file : Ordering.natural().sortedCopy(MoreFiles.listFiles(outputDirectory))) {
+      if (file.getFileName().toString().matches("(master|worker)-\\d+\\.log")) {
+        Files.readString(file, ISO_8859_1)
+            .lines()
+            .filter(line -> line.matches("\\S+ (WARN|ERROR) .*"))
+            .toList()
+            .reversed()
+            .stream()
+            .limit(REPORTED_WARNING_COUNT)
+            .forEach(line -> text.append(file.getFileName() + ": " + line + "\n"));
+      }
+    }
+    return text.toString();
   }
 }

@@ -34,7 +34,11 @@ final class IsolatedCluster {
   private static final int KAFKA_PORT = 30_003;
   private static final int S3_PORT = 30_004;
   private static final Path DATA_DIRECTORY = Path.of("/run/cluster");
-  private static final String JVM_OPTIONS = "-Xmx384m -XX:ActiveProcessorCount=2 -XX:-UsePerfData";
+
+  /** In a heap that is still growing, G1 starts a marking cycle every few seconds. */
+  private static final String JVM_OPTIONS =
+      "-Xms384m -Xmx384m -XX:ActiveProcessorCount=2 -XX:-UsePerfData "
+          + String.join(" ", TestCluster.SHORT_RUN_JVM_OPTIONS);
 
   /** Saves compilation time. Workers need the optimizing compiler for the Vector API. */
   private static final String QUICK_JVM_OPTIONS = JVM_OPTIONS + " -XX:TieredStopAtLevel=1";
