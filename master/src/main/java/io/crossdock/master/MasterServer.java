@@ -107,9 +107,6 @@ public final class MasterServer implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT = 4;
   private static final int SNAPSHOT_INTERVAL = 1_000;
 
-  /** The masters of one JVM share its loaded classes and compiled code. */
-  private static final AtomicBoolean HAS_WARMED_UP = new AtomicBoolean();
-
   private final MasterConfig config;
   private final NettyTransport transport;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -121,6 +118,14 @@ public final class MasterServer implements AutoCloseable {
   private final CompletableFuture<Boolean> initialization = new CompletableFuture<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile int httpPort;
+
+  /** Plans sample queries in the background, so that the first real ones run compiled code. */
+  public static void startPlannerWarmUp() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("planner-warm-up")
+        .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
+  }
 
   public static MasterServer start(MasterConfig config) throws IOException {
     return start(config, MasterOptions.DEFAULT);
@@ -147,12 +152,6 @@ public final class MasterServer implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.transport = transport;
-    if (!HAS_WARMED_UP.getAndSet(true)) {
-      Thread.ofPlatform()
-          .daemon()
-          .name("planner-warm-up")
-          .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
-    }
 
     PackingBlobStore blobStore = new PackingBlobStore(BlobStores.create(config.s3()));
     log = new RaftMetadataLog(config, transport, blobStore, SNAPSHOT_INTERVAL);

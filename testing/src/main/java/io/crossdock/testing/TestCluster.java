@@ -45,6 +45,15 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
           "-XX:InlineSmallCode=1000",
           "-XX:-AlwaysPreTouch");
 
+  private static final List<String> SHORT_RUN_OPTIONS =
+      Stream.concat(
+              SHORT_RUN_JVM_OPTIONS.stream().map(option -> "--jvm-option=" + option),
+              Stream.of(
+                  "--jvm-option=broker:-XX:TieredStopAtLevel=1",
+                  "--jvm-option=broker:-XX:ActiveProcessorCount=2",
+                  "--master-setting=planner-warm-up=false"))
+          .toList();
+
   private final LocalCluster cluster;
   private final Thread cleanupHook = new Thread(this::removeCluster);
   private Map<String, String> environment = Map.of();
@@ -69,14 +78,12 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
         Files.createTempDirectory(parent, name + "-"), List.copyOf(optionsByName.values()));
   }
 
-  /** Runs {@code cluster start} with {@code options} and {@link #SHORT_RUN_JVM_OPTIONS} on a new or existing directory. */
+  /** Runs {@code cluster start} with {@code options} and those that save CPU time in a short run, on a new or existing directory. */
   public static TestCluster startIn(Path directory, List<String> options) {
     TestCluster testCluster = new TestCluster(new LocalCluster(directory));
     Runtime.getRuntime().addShutdownHook(testCluster.cleanupHook);
     testCluster.cluster.startCluster(
-        Stream.concat(
-                SHORT_RUN_JVM_OPTIONS.stream().map(option -> "--jvm-option=" + option),
-                options.stream())
+        Stream.concat(SHORT_RUN_OPTIONS.stream(), options.stream())
             .toList());
     testCluster.environment = testCluster.cluster.readEnvironment();
     return testCluster;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.crossdock.cli.command.CommandException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,22 @@ record ClusterSpec(
 
   List<Node> listNodes() {
     return Arrays.stream(NodeRole.values()).flatMap(role -> listNodes(role).stream()).toList();
+  }
+
+  /** An option without the prefix {@code ROLE:} applies to the masters and workers. */
+  List<String> listJvmOptions(NodeRole role) {
+    List<String> options = new ArrayList<>();
+    for (String option : nodeJvmOptions) {
+      if (option.matches("(?s)\\w+:.*")) {
+        String[] parts = option.split(":", 2);
+        if (NodeRole.parseLabel(parts[0]) == role) {
+          options.add(parts[1]);
+        }
+      } else if (role != NodeRole.BROKER) {
+        options.add(option);
+      }
+    }
+    return options;
   }
 
   List<Node> listNodes(NodeRole role) {

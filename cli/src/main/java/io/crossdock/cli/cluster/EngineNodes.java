@@ -180,7 +180,7 @@ final class EngineNodes {
     ClusterDirectory.writeProperties(directory.getConfigFile(node), config);
     List<String> jvmOptions = new ArrayList<>(roleJvmOptions);
     jvmOptions.add("--add-modules=jdk.incubator.vector");
-    jvmOptions.addAll(spec.nodeJvmOptions());
+    jvmOptions.addAll(spec.listJvmOptions(node.role()));
     processes.startProcess(
         node,
         Programs.buildJavaCommand(

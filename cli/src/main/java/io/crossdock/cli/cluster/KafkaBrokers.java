@@ -84,15 +84,19 @@ final class KafkaBrokers {
 
   private void startBroker(Node node) throws IOException, InterruptedException {
     ClusterDirectory.writeProperties(directory.getConfigFile(node), buildConfig(node));
-    processes.startProcess(
-        node,
-        Programs.buildJavaCommand(
+    List<String> jvmOptions =
+        new ArrayList<>(
             List.of(
                 "-Xmx1g",
                 "-Xms128m",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=20",
-                "-XX:+ExitOnOutOfMemoryError"),
+                "-XX:+ExitOnOutOfMemoryError"));
+    jvmOptions.addAll(spec.listJvmOptions(NodeRole.BROKER));
+    processes.startProcess(
+        node,
+        Programs.buildJavaCommand(
+            jvmOptions,
             directory.getLibraryDirectory("broker"),
             "io.crossdock.broker.BrokerMain",
             directory.getConfigFile(node).toString(),

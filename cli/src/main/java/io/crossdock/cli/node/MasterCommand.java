@@ -143,6 +143,13 @@ public final class MasterCommand implements Callable<Integer> {
       description = "The retention of system.audit_log; 0 records nothing (default: 90).")
   private int auditLogDays = (int) MasterOptions.DEFAULT.auditLogRetention().toDays();
 
+  @Option(
+      names = "--planner-warm-up",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Plan sample queries at the start, to compile the planner (default: true).")
+  private boolean isPlannerWarmUpEnabled = true;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Logger logger = LoggerFactory.getLogger(MasterCommand.class);
@@ -161,6 +168,9 @@ public final class MasterCommand implements Callable<Integer> {
     node.checkListenHost(localAddress.host());
     SSLContext tlsContext = node.tls.createContext();
     node.checkListenHost(listenHost);
+    if (isPlannerWarmUpEnabled) {
+      MasterServer.startPlannerWarmUp();
+    }
     MasterServer master =
         MasterServer.start(
             new MasterConfig(

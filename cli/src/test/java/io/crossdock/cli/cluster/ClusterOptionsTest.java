@@ -27,6 +27,19 @@ class ClusterOptionsTest {
   }
 
   @Test
+  void givesJvmOptionsToTheirRoles() {
+    ClusterSpec spec =
+        parseOptions("--base-port=5000 --jvm-option=-Da=b:c --jvm-option=broker:-XX:+UseZGC --jvm-option=worker:-Xss2m")
+            .createSpec();
+    assertThat(spec.listJvmOptions(NodeRole.MASTER)).containsExactly("-Da=b:c");
+    assertThat(spec.listJvmOptions(NodeRole.WORKER)).containsExactly("-Da=b:c", "-Xss2m");
+    assertThat(spec.listJvmOptions(NodeRole.BROKER)).containsExactly("-XX:+UseZGC");
+    assertThatThrownBy(() ->
+            parseOptions("--base-port=5000 --jvm-option=node:-Xss2m").createSpec().listJvmOptions(NodeRole.MASTER))
+        .hasMessageContaining("unknown role 'node'");
+  }
+
+  @Test
   void pinsMastersToTheirOwnCpus() {
     ClusterSpec spec =
         parseOptions("--base-port=5000 --workers=1 --cpus=0-1 --master-cpus=2-3").createSpec();
