@@ -22,7 +22,7 @@ public interface BucketStore {
     }
   }
 
-  /** Stores the bucket on a replica of its shard. */
+  /** Stores the bucket on the replicas of its shard. */
   CompletableFuture<?> storeBucket(BucketId id, byte[] bytes, IoClass ioClass);
 
   /** Reads from this worker or a replica. The future fails if none has the ranges. */

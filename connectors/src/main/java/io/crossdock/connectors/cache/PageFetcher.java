@@ -2,6 +2,7 @@ package io.crossdock.connectors.cache;
 
 import static io.crossdock.connectors.cache.Pages.PAGE_BYTES;
 
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.storage.BlobReader;
@@ -160,10 +161,39 @@ final class PageFetcher {
     return result.thenCompose(remainingPages ->
         remainingPages.isEmpty()
             ? CompletableFuture.allOf()
-            : fetchFromStore(
-                request,
-                isStored ? addPrefetchedPages(request.getBlob(), remainingPages) : remainingPages,
-                sink));
+            : request.getBlob().isDerived()
+                ? fetchFromSlowReplicas(request, remainingPages, sink)
+                : fetchFromStore(
+                    request,
+                    isStored
+                        ? addPrefetchedPages(request.getBlob(), remainingPages)
+                        : remainingPages,
+                    sink));
+  }
+
+  /** A miss of a derived object costs a scan of its source files, which exceeds any such wait. */
+  private CompletableFuture<Void> fetchFromSlowReplicas(
+      Request request, RoaringBitmap pages, PageSink sink) {
+    CompletableFuture<RoaringBitmap> result = CompletableFuture.completedFuture(pages);
+    for (NodeAddress peer : disk.getMembers().listPeerReplicas(request.section().placementHash())) {
+      result =
+          result.thenCompose(remainingPages ->
+              peerReader.readPagesFromLastSource(
+                  peer,
+                  new ReadPages(
+                      request.section(),
+                      Pages.listRuns(remainingPages),
+                      false,
+                      request.ioClass(),
+                      request.jobId()),
+                  sink));
+    }
+    return result.thenCompose(remainingPages ->
+        remainingPages.isEmpty()
+            ? CompletableFuture.allOf()
+            : CompletableFuture.failedFuture(
+                new NoSuchFileException(
+                    request.getBlob().location(), null, "no replica has supplied it")));
   }
 
   /** Adds all of a small file, and the probable rest of a footer. */
@@ -181,10 +211,6 @@ final class PageFetcher {
   private CompletableFuture<Void> fetchFromStore(
       Request request, RoaringBitmap pages, PageSink sink) {
     Blob blob = request.getBlob();
-    if (blob.isDerived()) {
-      return CompletableFuture.failedFuture(
-          new NoSuchFileException(blob.location(), null, "no replica has supplied it"));
-    }
     return CompletableFuture.allOf(
         Pages.listRuns(pages, MAX_GAP_PAGE_COUNT, MAX_REQUEST_PAGE_COUNT).stream()
             .map(run ->

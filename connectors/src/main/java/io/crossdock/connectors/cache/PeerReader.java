@@ -59,17 +59,31 @@ final class PeerReader {
    * failure of the peer does not fail the future.
    */
   CompletableFuture<RoaringBitmap> readPages(NodeAddress peer, ReadPages request, PageSink sink) {
-    return readPages(peer, request, sink, System.nanoTime() + PENDING_TIMEOUT.toNanos());
+    return readPages(peer, request, sink, false, computePendingDeadline());
+  }
+
+  /** Like {@link #readPages}, for pages that have no other source. Waits for a slow peer. */
+  CompletableFuture<RoaringBitmap> readPagesFromLastSource(
+      NodeAddress peer, ReadPages request, PageSink sink) {
+    return readPages(peer, request, sink, true, computePendingDeadline());
+  }
+
+  private static long computePendingDeadline() {
+    return System.nanoTime() + PENDING_TIMEOUT.toNanos();
   }
 
   private CompletableFuture<RoaringBitmap> readPages(
-      NodeAddress peer, ReadPages request, PageSink sink, long pendingDeadlineNanos) {
+      NodeAddress peer,
+      ReadPages request,
+      PageSink sink,
+      boolean isLastSource,
+      long pendingDeadlineNanos) {
     Section section = request.section();
     RoaringBitmap pages = Pages.coverRuns(request.pages());
     IoClass ioClass = request.ioClass();
-    boolean isBulk = ioClass.compareTo(IoClass.BATCH) >= 0;
+    boolean isBulk = isLastSource || ioClass.compareTo(IoClass.BATCH) >= 0;
     PeerLane peerLane = new PeerLane(peer, selectLane(request));
-    if (pages.isEmpty() || suspectedLanes.getIfPresent(peerLane) != null) {
+    if (pages.isEmpty() || (!isLastSource && suspectedLanes.getIfPresent(peerLane) != null)) {
       return CompletableFuture.completedFuture(pages);
     }
     return transport
@@ -78,7 +92,7 @@ final class PeerReader {
         .thenCompose(response -> {
           if (response.payload().length == 0) {
             return response.message().isPending() && pendingDeadlineNanos - System.nanoTime() > 0
-                ? readPages(peer, request, sink, pendingDeadlineNanos)
+                ? readPages(peer, request, sink, isLastSource, pendingDeadlineNanos)
                 : CompletableFuture.completedFuture(pages);
           }
           List<Pages.Run> runs = response.message().pages();
@@ -88,7 +102,7 @@ final class PeerReader {
           return ioScheduler
               .run(ioClass, () -> deliverPages(runs, response.payload(), sink))
               .thenCompose(_ ->
-                  readPages(peer, request.withPages(RoaringBitmap.andNot(pages, received)), sink));
+                  readPages(peer, request.withPages(RoaringBitmap.andNot(pages, received)), sink, isLastSource, computePendingDeadline()));
         })
         .exceptionally(failure -> {
           LOG.debug("Cannot read {} from the cache of {}", section, peer, failure);

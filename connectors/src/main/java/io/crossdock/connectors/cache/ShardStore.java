@@ -133,8 +133,8 @@ public final class ShardStore implements BlobCache, AutoCloseable {
   }
 
   /**
-   * Stores the derived object of {@link Section#ofObject} on one replica, and fails if none takes
-   * it. The other replica copies it later. {@code bytes} is not empty.
+   * Stores the derived object of {@link Section#ofObject} on its replicas, and fails if none takes
+   * it. {@code bytes} is not empty.
    */
   public CompletableFuture<Void> storeObject(Section section, byte[] bytes, IoClass ioClass) {
     return forwarder.storeObject(section, bytes, ioClass);

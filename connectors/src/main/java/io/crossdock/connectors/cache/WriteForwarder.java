@@ -26,8 +26,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Sends the pages of new blobs from their writer's memory to one replica each, and stores those
- * that other workers send. The other replica copies them from there. Thread-safe.
+ * Sends the pages of new blobs from their writer's memory to their replicas, and stores those that
+ * other workers send. A file's second replica copies it from the first. Thread-safe.
  */
 final class WriteForwarder {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
@@ -66,18 +66,18 @@ final class WriteForwarder {
     return new ForwardedFile(blob, rowGroupsPerSplit, useCount, ioClass);
   }
 
-  /** Stores a derived object on this worker if it is a replica, or else on the first that can. */
+  /**
+   * Stores a derived object on all live replicas at once, because no blob store can replace it. The
+   * reconciler later copies it to a replica that has failed.
+   */
   CompletableFuture<Void> storeObject(Section section, byte[] bytes, IoClass ioClass) {
     CacheMembers members = disk.getMembers();
     List<String> replicas = members.listLiveReplicas(section.placementHash());
     CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
-    for (String replica :
-        replicas.indexOf(members.localName) > 0 ? replicas.reversed() : replicas) {
+    for (String replica : replicas) {
       result =
-          result.thenCompose(isStored ->
-              isStored
-                  ? CompletableFuture.completedFuture(true)
-                  : sendObject(members, replica, section, bytes, ioClass));
+          result.thenCombine(
+              sendObject(members, replica, section, bytes, ioClass), Boolean::logicalOr);
     }
     return result.thenCompose(isStored ->
         isStored

@@ -445,7 +445,7 @@ class ShardStoreTest {
         .store()
         .storeObject(object, Arrays.copyOf(cluster.contents, 1_300_000), IoClass.BATCH)
         .join();
-    waitUntil(() -> !nodes.getLast().store().listObjects().isEmpty());
+    assertThat(nodes.getLast().store().listObjects()).containsExactly(object);
     cluster.close();
 
     cluster.startNodes(3);
@@ -453,6 +453,8 @@ class ShardStoreTest {
         .extracting(node -> node.store().listObjects())
         .containsExactly(List.of(), List.of(object), List.of(object));
     cluster.stopNode(nodes.get(1));
+    // A replica that has missed a timeout is still the only source.
+    nodes.getFirst().store().suspectPeer(nodes.getLast().transport().getLocalAddress());
     nodes.forEach(node -> cluster.readRange(node, unsized, 12_345, 1_287_655).join());
     assertThat(measureStore(nodes.getFirst())).isZero();
 

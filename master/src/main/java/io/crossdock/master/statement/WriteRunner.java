@@ -218,7 +218,7 @@ public final class WriteRunner {
                 sql,
                 cancellation);
     transaction.addJob(tracked);
-    RunningJob job = tracked.start(jobPlan);
+    RunningJob job = tracked.start(jobPlan, replanner::refreshPlan);
     boolean isRestarted = false;
     WriteResult result;
     try {

@@ -1,14 +1,27 @@
 package io.crossdock.scheduler.derived;
 
 import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.protocol.derived.CopyDemand;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.vector.WorkloadClass;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The builds that one demand has started, and the statements that wait for them or shuffle beside
- * them. Thread-safe.
+ * The consecutive builds of one projection, and the statements that have requested them. Each build
+ * is chosen when the previous one has ended, so it has the columns of later requests too. Not
+ * thread-safe.
  */
 final class BuildSeries {
   /**
@@ -20,39 +33,157 @@ final class BuildSeries {
   /** The cost of scanning a row, relative to that of scanning, shuffling and storing it. */
   static final double SCAN_SHARE = 0.1;
 
-  final List<BucketedCopy.Build> builds;
+  /** Beyond this count, a request whose statement does not wait is dropped. */
+  private static final int MAX_REQUEST_COUNT = 64;
 
-  /** Never fails. */
-  final CompletableFuture<CopyDemand.Reply> completion = new CompletableFuture<>();
+  /** One demand, resolved against the current version of its table. */
+  record Request(
+      CopyDemand demand,
+      ProjectionPolicy.Scan scan,
+      ScanSource source,
+      SnapshotFiles snapshot,
+      CompletableFuture<CopyDemand.Reply> reply) {
+    boolean isBatch() {
+      return demand.workloadClass() == WorkloadClass.BATCH;
+    }
 
-  private double remainingBytes;
-  private double shuffledBytes;
-
-  BuildSeries(List<BucketedCopy.Build> builds) {
-    this.builds = builds;
-    remainingBytes = builds.stream().mapToDouble(BuildSeries::estimateBytes).sum();
-  }
-
-  private static double estimateBytes(BucketedCopy.Build build) {
-    CopyPart part = build.part();
-    return part.rowCount()
-        * ProjectionPolicy.estimateRowBytes(part.columns())
-        * Math.max(
-            SCAN_SHARE, (double) build.buckets().streamShards().count() / part.bucketCount());
-  }
-
-  synchronized void recordBuild(BucketedCopy.Build build) {
-    remainingBytes -= estimateBytes(build);
+    boolean canRead(CopyPart part) {
+      return part.columns().containsAll(scan.columns())
+          && part.files().stream().anyMatch(scan::hasFile);
+    }
   }
 
   /**
-   * Returns whether a statement should wait instead of shuffling {@code byteCount} bytes itself.
+   * A build, which runs in the workload class of {@code request}.
+   *
+   * @param preemption completes when a query waits behind a build in the batch class
    */
-  synchronized boolean addStatement(double byteCount) {
-    if (byteCount > 0 && shuffledBytes + byteCount >= MIN_WAITING_SHARE * remainingBytes) {
-      return true;
+  record Step(BucketedCopy.Build build, Request request, CompletableFuture<Boolean> preemption) {}
+
+  private record Candidate(Request request, List<BucketedCopy.Build> builds) {}
+
+  /** Returns the builds that a request lacks, given that the parts have all their buckets. */
+  private final BiFunction<Request, Collection<HeldPart>, List<BucketedCopy.Build>> planner;
+
+  private final List<Request> requests = new ArrayList<>();
+
+  /** They count as complete, because the workers report their buckets only a moment later. */
+  private final Map<String, CopyPart> builtPartsById = new LinkedHashMap<>();
+
+  private @Nullable Step running;
+  private double shuffledBytes;
+
+  BuildSeries(BiFunction<Request, Collection<HeldPart>, List<BucketedCopy.Build>> planner) {
+    this.planner = planner;
+  }
+
+  private static double estimateBytes(List<BucketedCopy.Build> builds) {
+    return builds.stream()
+        .mapToDouble(build ->
+            build.part().rowCount()
+                * ProjectionPolicy.estimateRowBytes(build.part().columns())
+                * Math.max(
+                    SCAN_SHARE,
+                    (double) build.buckets().streamShards().count() / build.part().bucketCount()))
+        .sum();
+  }
+
+  private List<BucketedCopy.Build> planBuilds(Request request) {
+    return planner.apply(
+        request,
+        Stream.concat(
+                builtPartsById.values().stream(),
+                Stream.ofNullable(running).map(step -> step.build().part()))
+            .map(part -> {
+              BitSet buckets = new BitSet();
+              buckets.set(0, part.bucketCount());
+              return new HeldPart(part, buckets, buckets, 0);
+            })
+            .toList());
+  }
+
+  /** Replies at once, unless the statement should wait instead of shuffling the rows itself. */
+  void addRequest(Request request) {
+    List<BucketedCopy.Build> builds = new ArrayList<>(planBuilds(request));
+    if (running != null && request.canRead(running.build().part())) {
+      builds.add(running.build());
     }
-    shuffledBytes += byteCount;
-    return false;
+    double byteCount = request.demand().shuffledBytes();
+    if (builds.isEmpty()) {
+      sendReply(request);
+    } else if (byteCount > 0
+        && shuffledBytes + byteCount >= MIN_WAITING_SHARE * estimateBytes(builds)) {
+      requests.add(request);
+      if (running != null && running.request().isBatch() && !request.isBatch()) {
+        running.preemption().complete(true);
+      }
+    } else {
+      shuffledBytes += byteCount;
+      sendReply(request);
+      if (requests.size() < MAX_REQUEST_COUNT) {
+        requests.add(request);
+      }
+    }
+  }
+
+  private void sendReply(Request request) {
+    request
+        .reply()
+        .complete(
+            new CopyDemand.Reply(
+                true,
+                builtPartsById.values().stream()
+                    .filter(request::canRead)
+                    .map(CopyPart::id)
+                    .toList()));
+  }
+
+  boolean hasRequests() {
+    return !requests.isEmpty();
+  }
+
+  /**
+   * Replies to the requests that lack nothing, and returns the next build, or null if none remains.
+   * Queries precede batch jobs, and then the request with the least remaining work is first.
+   */
+  @Nullable Step startNextStep() {
+    List<Candidate> candidates = new ArrayList<>();
+    for (Request request : List.copyOf(requests)) {
+      List<BucketedCopy.Build> builds = planBuilds(request);
+      if (builds.isEmpty()) {
+        requests.remove(request);
+        sendReply(request);
+      } else {
+        candidates.add(new Candidate(request, builds));
+      }
+    }
+    running =
+        candidates.stream()
+            .min(
+                Comparator.<Candidate, Boolean>comparing(candidate -> candidate.request().isBatch())
+                    .thenComparingDouble(candidate -> estimateBytes(candidate.builds())))
+            .map(next ->
+                new Step(next.builds().getFirst(), next.request(), new CompletableFuture<>()))
+            .orElse(null);
+    return running;
+  }
+
+  /** {@code isBuilt} is false for a preempted step. */
+  void finishStep(Step step, boolean isBuilt) {
+    running = null;
+    if (isBuilt) {
+      builtPartsById.put(step.build().part().id(), step.build().part());
+    }
+  }
+
+  List<String> listBuiltPartIds() {
+    return List.copyOf(builtPartsById.keySet());
+  }
+
+  /** Returns the remaining requests, which the caller must answer. */
+  List<Request> removeRequests() {
+    List<Request> removed = List.copyOf(requests);
+    requests.clear();
+    return removed;
   }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.derived;
 
+import java.util.HashSet;
+import io.crossdock.vector.WorkloadClass;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.BucketedCopy;
@@ -37,23 +39,42 @@ public final class CopyRequests implements CopyAdvisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyRequests.class);
   private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(20);
 
+  /** While a statement waits for one table, the builds of another can start. */
+  private static final int MAX_WAIT_COUNT = 3;
+
+  private record Inventory(List<HeldPart> parts, int bucketCount) {}
+
   private final DerivedCatalog catalog;
   private final EvaluationContext context;
+  private final WorkloadClass workloadClass;
   private final int sizeFactor;
   private final long statementId = ThreadLocalRandom.current().nextLong();
-  private final Supplier<List<HeldPart>> parts;
-  private final Supplier<Integer> bucketCount;
   private final Map<List<?>, CopyDemand> demands = new LinkedHashMap<>();
+  private final Set<String> usedPartIds = new HashSet<>();
+  private final Set<String> awaitedPartIds = new HashSet<>();
 
-  public CopyRequests(DerivedCatalog catalog, EvaluationContext context, int sizeFactor) {
+  /** One plan sees one state of the inventory. */
+  private Supplier<Inventory> inventory = Suppliers.memoize(this::readInventory);
+
+  private int waitCount;
+
+  public CopyRequests(
+      DerivedCatalog catalog,
+      EvaluationContext context,
+      WorkloadClass workloadClass,
+      int sizeFactor) {
     this.catalog = catalog;
     this.context = context;
+    this.workloadClass = workloadClass;
     this.sizeFactor = sizeFactor;
-    parts = Suppliers.memoize(catalog.scheduler.getCopyInventory()::listParts);
-    bucketCount =
-        Suppliers.memoize(() ->
-            ProjectionPolicy.chooseBucketCount(
-                parts.get(), catalog.scheduler.getPlacementMap().getShardCount()));
+  }
+
+  private Inventory readInventory() {
+    List<HeldPart> parts = catalog.scheduler.getCopyInventory().listParts();
+    return new Inventory(
+        parts,
+        ProjectionPolicy.chooseBucketCount(
+            parts, catalog.scheduler.getPlacementMap().getShardCount()));
   }
 
   @Override
@@ -61,7 +82,7 @@ public final class CopyRequests implements CopyAdvisor {
     List<TableColumn> sourceKeys = getSourceColumns(scan, keys);
     List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
     List<HeldPart> candidates =
-        parts.get().stream()
+        inventory.get().parts().stream()
             .filter(held ->
                 held.part().keys().equals(sourceKeys) && held.part().columns().containsAll(columns))
             .toList();
@@ -69,7 +90,7 @@ public final class CopyRequests implements CopyAdvisor {
     if (candidates.isEmpty()) {
       long tableRowCount = Math.max(1, catalog.tables.getStatistics(scan.source()).rowCount());
       return new Coverage(
-          new BucketedCopy(bucketCount.get(), List.of(), null),
+          new BucketedCopy(inventory.get().bucketCount(), List.of(), null),
           Math.min(1, (double) input.estimateRowCount() / tableRowCount),
           0,
           0);
@@ -89,7 +110,7 @@ public final class CopyRequests implements CopyAdvisor {
     }
     Set<FileId> scannedFiles = snapshot.listFiles(splits);
     List<HeldPart> selected =
-        snapshot.selectParts(candidates, bucketCount.get(), columns, scannedFiles);
+        snapshot.selectParts(candidates, inventory.get().bucketCount(), columns, scannedFiles);
     double coveredRowCount = 0;
     double extraRowCount = 0;
     for (HeldPart held : selected) {
@@ -100,7 +121,7 @@ public final class CopyRequests implements CopyAdvisor {
     double tableRowCount = (double) Math.max(1, snapshot.rowCount);
     return new Coverage(
         new BucketedCopy(
-            bucketCount.get(), selected.stream().map(held -> held.part().id()).toList(), null),
+            inventory.get().bucketCount(), selected.stream().map(held -> held.part().id()).toList(), null),
         snapshot.countRows(scannedFiles) / tableRowCount,
         coveredRowCount / tableRowCount,
         extraRowCount / tableRowCount);
@@ -108,10 +129,24 @@ public final class CopyRequests implements CopyAdvisor {
 
   @Override
   public void recordDemand(
-      PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes) {
+      PlanNode.TableScan scan,
+      List<Column> keys,
+      Coverage coverage,
+      double shuffledBytes,
+      double minCoverage) {
+    double scannedRowCount =
+        coverage.scannedShare() * catalog.tables.getStatistics(scan.source()).rowCount();
+    // One missing bucket needs a scan of all files of its part.
+    double incompleteRowCount =
+        inventory.get().parts().stream()
+            .filter(held ->
+                coverage.copy().partIds().contains(held.part().id()) && held.getHeldFraction() < 1)
+            .mapToDouble(held -> held.part().rowCount())
+            .sum();
     double scannedBytes =
-        coverage.scannedShare()
-            * catalog.tables.getStatistics(scan.source()).rowCount()
+        Math.min(
+                scannedRowCount,
+                scannedRowCount * coverage.getUncoveredFraction() + incompleteRowCount)
             * ProjectionPolicy.estimateRowBytes(
                 scan.columns().stream().map(PlanNode.ScanColumn::source).toList());
     demands.put(
@@ -120,31 +155,37 @@ public final class CopyRequests implements CopyAdvisor {
             statementId,
             scan,
             getSourceColumns(scan, keys),
-            coverage.copy().partIds(),
-            (shuffledBytes + BuildSeries.SCAN_SHARE * scannedBytes)
-                * coverage.getUncoveredFraction(),
+            coverage.copy().partIds().stream().filter(id -> !usedPartIds.contains(id)).toList(),
+            shuffledBytes * coverage.getUncoveredFraction() + BuildSeries.SCAN_SHARE * scannedBytes,
+            minCoverage,
+            workloadClass,
             context,
             sizeFactor));
   }
 
   /**
    * Sends the demands of a plan that is executed. If the leader builds parts that replace much of
-   * its shuffles, waits for them and returns true: the statement should then be planned again.
+   * its shuffles, waits for them and returns true: the statement should then be planned again with
+   * this object, and publish the demands of that plan.
    */
   public boolean publishDemands() {
     List<CompletableFuture<CopyDemand.Reply>> replies = new ArrayList<>();
     for (CopyDemand demand : demands.values()) {
+      usedPartIds.addAll(demand.usedPartIds());
       CompletableFuture<CopyDemand.Reply> reply = catalog.publishDemand(demand);
-      if (demand.shuffledBytes() > 0) {
+      if (demand.shuffledBytes() > 0 && waitCount < MAX_WAIT_COUNT) {
         replies.add(reply);
       }
     }
+    demands.clear();
     List<String> builtPartIds = new ArrayList<>();
     replies.forEach(reply -> builtPartIds.addAll(waitForReply(reply).builtPartIds()));
-    if (builtPartIds.isEmpty()) {
+    if (!awaitedPartIds.addAll(builtPartIds)) {
       return false;
     }
     var _ = catalog.waitForParts(builtPartIds);
+    waitCount++;
+    inventory = Suppliers.memoize(this::readInventory);
     return true;
   }
 

@@ -28,7 +28,7 @@ public final class DerivedCatalog implements AutoCloseable {
   private static final Duration BUILD_TIMEOUT = Duration.ofHours(1);
 
   /** Workers report their buckets with each heartbeat. */
-  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int BYTES_PER_FILE = 400;
 

@@ -108,6 +108,7 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
   /** Blocks. */
   void removeParts(List<String> partIds) {
     log.update(transaction -> partIds.forEach(id -> transaction.remove(KEYSPACE, id)));
+    publishParts(log.getLocalSnapshot());
   }
 
   void recordUse(List<String> partIds) {

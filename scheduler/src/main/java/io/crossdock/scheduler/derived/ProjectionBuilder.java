@@ -2,6 +2,13 @@ package io.crossdock.scheduler.derived;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.concurrent.Future;
+import java.util.concurrent.ConcurrentHashMap;
+import com.google.common.collect.Iterables;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.crossdock.execution.operator.ColumnLayout;
@@ -39,7 +46,6 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +79,12 @@ final class ProjectionBuilder implements AutoCloseable {
    */
   private static final CpuShare BUILD_SHARE = new CpuShare("projection builds", 2);
 
+  /**
+   * The fixed cost of storing a bucket on its replicas, as the size of an equally costly shuffle.
+   * It is a low estimate.
+   */
+  private static final long BUCKET_OVERHEAD_BYTES = 64 << 10;
+
   private record ProjectionName(String relationId, List<TableColumn> keys) {}
 
   /** Only {@link #executor} uses it. */
@@ -81,6 +93,12 @@ final class ProjectionBuilder implements AutoCloseable {
     @Nullable BuildSeries series;
     int failureCount;
     long retryMillis;
+
+    /**
+     * The fixed cost of the earlier builds, less what statements have shuffled since. A series adds
+     * parts only without it, so a small table that changes often is not built each time.
+     */
+    double unpaidBytes;
 
     Projection(ProjectionName name) {
       policy = new ProjectionPolicy(name.relationId(), name.keys());
@@ -92,6 +110,8 @@ final class ProjectionBuilder implements AutoCloseable {
   private final CopyInventory inventory;
   private final PartRegistry registry;
   private final Cancellation cancellation = new Cancellation();
+  private final Set<CompletableFuture<CopyDemand.Reply>> pendingReplies =
+      ConcurrentHashMap.newKeySet();
   private final AtomicInteger queuedDemandCount = new AtomicInteger();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
@@ -157,31 +177,59 @@ final class ProjectionBuilder implements AutoCloseable {
             columns,
             snapshot.listFiles(splits),
             listRunColumns(demand.scan()),
+            demand.minCoverage(),
             snapshot);
     Projection projection = projections.get(new ProjectionName(table.id(), demand.keys()));
     projection.policy.recordScan(scan, tableColumns);
-    List<LiveWorker> workers = context.membership().getLiveWorkers();
-    if (projection.series == null
-        && catalog.scheduler.getPlacementMap().version() > 0
-        && !workers.isEmpty()
-        && System.currentTimeMillis() >= projection.retryMillis) {
-      List<HeldPart> parts = inventory.listParts();
-      List<BucketedCopy.Build> builds =
-          projection.policy.chooseBuilds(
-              scan, snapshot, parts, getCapacity(parts, workers, demand.sizeFactor()));
-      if (!builds.isEmpty()) {
-        BuildSeries series = new BuildSeries(builds);
+    projection.unpaidBytes =
+        Math.max(0, projection.unpaidBytes - demand.shuffledBytes() / demand.sizeFactor());
+    BuildSeries.Request request =
+        new BuildSeries.Request(demand, scan, source, snapshot, new CompletableFuture<>());
+    addRequest(projection, request);
+    pendingReplies.add(request.reply());
+    return request.reply().whenComplete((_, _) -> pendingReplies.remove(request.reply()));
+  }
+
+  private void addRequest(Projection projection, BuildSeries.Request request) {
+    if (projection.series != null) {
+      projection.series.addRequest(request);
+    } else if (System.currentTimeMillis() < projection.retryMillis) {
+      request.reply().complete(NO_BUILD);
+    } else {
+      boolean addsParts = projection.unpaidBytes == 0;
+      BuildSeries series =
+          new BuildSeries(
+              (next, builtParts) -> planBuilds(projection.policy, next, builtParts, addsParts));
+      series.addRequest(request);
+      if (series.hasRequests()) {
         projection.series = series;
-        MasterThreads.startThread(
-            "projection-build", () -> runBuilds(projection, series, source, demand.context()));
+        MasterThreads.startThread("projection-build", () -> runSeries(projection, series));
       }
     }
-    BuildSeries series = projection.series;
-    return series != null
-            && series.builds.stream().anyMatch(build -> build.part().columns().containsAll(columns))
-            && series.addStatement(demand.shuffledBytes())
-        ? series.completion
-        : CompletableFuture.completedFuture(NO_BUILD);
+  }
+
+  private List<BucketedCopy.Build> planBuilds(
+      ProjectionPolicy policy,
+      BuildSeries.Request request,
+      Collection<HeldPart> builtParts,
+      boolean addsParts) {
+    List<LiveWorker> workers = context.membership().getLiveWorkers();
+    if (catalog.scheduler.getPlacementMap().version() == 0 || workers.isEmpty()) {
+      return List.of();
+    }
+    Map<String, HeldPart> partsById = new HashMap<>();
+    Iterables.concat(inventory.listParts(), builtParts)
+        .forEach(held -> partsById.put(held.part().id(), held));
+    List<HeldPart> parts = List.copyOf(partsById.values());
+    return policy
+        .chooseBuilds(
+            request.scan(),
+            request.snapshot(),
+            parts,
+            getCapacity(parts, workers, request.demand().sizeFactor()))
+        .stream()
+        .filter(build -> addsParts || partsById.containsKey(build.part().id()))
+        .toList();
   }
 
   private ProjectionPolicy.Capacity getCapacity(
@@ -221,72 +269,93 @@ final class ProjectionBuilder implements AutoCloseable {
   }
 
   /** One build at a time bounds the shuffled bytes on the workers' disks. Each uses all cores. */
-  private void runBuilds(
-      Projection projection, BuildSeries series, ScanSource source, EvaluationContext evaluation) {
-    List<String> builtPartIds = new ArrayList<>();
+  private void runSeries(Projection projection, BuildSeries series) {
     boolean isComplete = false;
     try {
-      for (BucketedCopy.Build build : series.builds) {
-        runBuild(build, source, evaluation);
-        series.recordBuild(build);
-        builtPartIds.add(build.part().id());
+      for (BuildSeries.Step step; (step = callPolicy(series::startNextStep).orElse(null)) != null; ) {
+        BuildSeries.Step finished = step;
+        boolean isBuilt = runBuild(step);
+        executor.execute(() -> {
+          series.finishStep(finished, isBuilt);
+          projection.unpaidBytes +=
+              (double) BUCKET_OVERHEAD_BYTES * finished.build().buckets().streamShards().count();
+        });
       }
       // If the stores have evicted a part at once, the projection does not fit.
-      isComplete = catalog.waitForParts(builtPartIds);
+      isComplete = catalog.waitForParts(callPolicy(series::listBuiltPartIds).orElseThrow());
     } catch (RuntimeException failure) {
       LOGGER.info("The build of a projection failed: {}", failure.getMessage());
     } finally {
       boolean hasSucceeded = isComplete;
       if (!executor.isShutdown()) {
-        executor.execute(() -> finishSeries(projection, hasSucceeded));
+        executor.execute(() -> finishSeries(projection, series, hasSucceeded));
       }
-      series.completion.complete(new CopyDemand.Reply(true, builtPartIds));
     }
   }
 
-  private static void finishSeries(Projection projection, boolean hasSucceeded) {
+  /** Runs {@code action} on {@link #executor}. Blocks. */
+  private <T> Optional<T> callPolicy(Supplier<@Nullable T> action) {
+    return CompletableFuture.supplyAsync(() -> Optional.ofNullable(action.get()), executor).join();
+  }
+
+  private void finishSeries(Projection projection, BuildSeries series, boolean hasSucceeded) {
     projection.series = null;
     projection.failureCount = hasSucceeded ? 0 : projection.failureCount + 1;
     double delayMillis = hasSucceeded ? 0 : 1000 * Math.pow(4, projection.failureCount);
     projection.retryMillis =
         System.currentTimeMillis()
             + (long) Math.min(delayMillis, (double) MAX_RETRY_DELAY.toMillis());
+    for (BuildSeries.Request request : series.removeRequests()) {
+      try {
+        addRequest(projection, request);
+      } catch (RuntimeException failure) {
+        request.reply().completeExceptionally(failure);
+      }
+    }
   }
 
-  private void runBuild(BucketedCopy.Build build, ScanSource source, EvaluationContext evaluation) {
+  /** Returns false if the step was preempted. */
+  private boolean runBuild(BuildSeries.Step step) {
+    BucketedCopy.Build build = step.build();
     CopyPart part = build.part();
     long startMillis = System.currentTimeMillis();
-    JobPlan plan = createPlan(build, source, evaluation);
+    JobPlan plan = createPlan(build, step.request().source(), step.request().demand().context());
     boolean isNew = inventory.findPart(part.id()) == null;
     if (isNew) {
       registry.addPart(part);
     }
+    boolean isBatch = step.request().isBatch();
     RunningJob job =
         catalog.scheduler.submitJob(
             new JobSpec(
                 "projection-" + UUID.randomUUID(),
-                WorkloadClass.INTERACTIVE,
+                isBatch ? WorkloadClass.BATCH : WorkloadClass.INTERACTIVE,
                 plan,
                 null,
                 null,
                 null,
-                BUILD_SHARE));
+                isBatch ? CpuShare.DEFAULT : BUILD_SHARE));
+    boolean isBuilt = false;
     try {
-      cancellation.waitFor(job.getCompletion());
-    } catch (QueryException failure) {
-      if (isNew && cancellation.findReason() == null) {
-        registry.removeParts(List.of(part.id()));
-      }
-      throw failure;
+      cancellation.waitFor(CompletableFuture.anyOf(job.getCompletion(), step.preemption()));
+      isBuilt = job.getCompletion().state() == Future.State.SUCCESS;
     } finally {
       job.release();
+      if (!isBuilt && isNew && cancellation.findReason() == null) {
+        registry.removeParts(List.of(part.id()));
+      }
+    }
+    if (!isBuilt) {
+      return false;
     }
     LOGGER.info(
-        "The build of {} buckets of a projection part of {} rows with the columns {} took {} ms",
+        "The build of {} buckets of a projection part of {} rows with the columns {} took {} ms and {} CPU-ms",
         build.buckets().streamShards().count(),
         part.rowCount(),
         part.columns().stream().map(TableColumn::name).toList(),
-        System.currentTimeMillis() - startMillis);
+        System.currentTimeMillis() - startMillis,
+        job.getCounters().cpuMs());
+    return true;
   }
 
   /** Returns a scan, a stage that stores its buckets, and a root without rows. */
@@ -329,6 +398,7 @@ final class ProjectionBuilder implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdown();
+    pendingReplies.forEach(reply -> reply.complete(NO_BUILD));
     cancellation.cancel(new QueryException(SqlState.ADMIN_SHUTDOWN, "the master is stopping"));
   }
 }

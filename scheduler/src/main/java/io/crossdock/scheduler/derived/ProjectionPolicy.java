@@ -64,12 +64,14 @@ final class ProjectionPolicy {
    *
    * @param pathHashes those of its files, in ascending order
    * @param runColumns the columns of few values that its filter compares with constants
+   * @param minCoverage the statement reads no parts that have a smaller share of its rows
    */
   record Scan(
       long statementId,
       Set<TableColumn> columns,
       long[] pathHashes,
       List<TableColumn> runColumns,
+      double minCoverage,
       long epochMillis) {
     /**
      * The next scan of most of a table will differ in its edges, so such a scan requests all files.
@@ -79,11 +81,12 @@ final class ProjectionPolicy {
         Set<TableColumn> columns,
         Set<FileId> files,
         List<TableColumn> runColumns,
+        double minCoverage,
         SnapshotFiles snapshot) {
       Set<FileId> requested =
           2 * snapshot.countRows(files) >= snapshot.rowCount ? snapshot.listAllFiles() : files;
       long[] pathHashes = requested.stream().mapToLong(FileId::pathHash).sorted().toArray();
-      return new Scan(statementId, columns, pathHashes, runColumns, System.currentTimeMillis());
+      return new Scan(statementId, columns, pathHashes, runColumns, minCoverage, System.currentTimeMillis());
     }
 
     boolean hasFile(FileId file) {
@@ -192,6 +195,8 @@ final class ProjectionPolicy {
     long dueRowCount = snapshot.countRows(dueFiles);
     if (dueFiles.isEmpty()
         || dueRowCount < MIN_PART_SHARE * snapshot.countRows(files)
+        || dueRowCount + snapshot.countRows(files.stream().filter(coveredFiles::contains).toList())
+            <= scan.minCoverage() * snapshot.countRows(files)
         || BYTES_PER_VALUE * snapshot.countRows(files) * scan.columns().size()
             > capacity.limitBytes()) {
       return builds;

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The data files of one table snapshot, and the parts that are valid for it. Immutable. */
 final class SnapshotFiles {
+  /** {@code rowCount} counts the scanned rows that its held buckets have. */
+  private record RankedPart(HeldPart held, double rowCount) {}
+
   final FileIndex index;
   final long rowCount;
   private final Supplier<Set<FileId>> allFiles;
@@ -89,29 +92,47 @@ final class SnapshotFiles {
       int bucketCount,
       Collection<TableColumn> columns,
       Set<FileId> scannedFiles) {
-    record RankedPart(HeldPart held, double rowCount) {}
+    List<RankedPart> ranked =
+        candidates.stream()
+            .filter(held ->
+                held.part().bucketCount() == bucketCount
+                    && held.part().columns().containsAll(columns)
+                    && !Collections.disjoint(scannedFiles, held.part().files())
+                    && hasFilesOf(held.part()))
+            .map(held ->
+                new RankedPart(held, countRows(held.part(), scannedFiles) * held.getHeldFraction()))
+            .sorted(
+                Comparator.comparingDouble(RankedPart::rowCount)
+                    .thenComparingLong(part -> part.held().part().createdMillis())
+                    .reversed())
+            .toList();
+    List<RankedPart> selected = selectDisjointParts(ranked);
+    if (selected.size() < ranked.size()) {
+      // A mix of old parts and their replacements leaves gaps where their boundaries differ.
+      List<HeldPart> parts = ranked.stream().map(RankedPart::held).toList();
+      List<RankedPart> current =
+          selectDisjointParts(
+              ranked.stream()
+                  .filter(part -> !ProjectionPolicy.isSuperseded(part.held().part(), parts))
+                  .toList());
+      selected = sumRowCounts(current) >= sumRowCounts(selected) ? current : selected;
+    }
+    return selected.stream().map(RankedPart::held).toList();
+  }
 
-    List<HeldPart> selected = new ArrayList<>();
+  private static List<RankedPart> selectDisjointParts(List<RankedPart> ranked) {
+    List<RankedPart> selected = new ArrayList<>();
     Set<FileId> coveredFiles = new HashSet<>();
-    candidates.stream()
-        .filter(held ->
-            held.part().bucketCount() == bucketCount
-                && held.part().columns().containsAll(columns)
-                && !Collections.disjoint(scannedFiles, held.part().files())
-                && hasFilesOf(held.part()))
-        .map(held ->
-            new RankedPart(held, countRows(held.part(), scannedFiles) * held.getHeldFraction()))
-        .sorted(
-            Comparator.comparingDouble(RankedPart::rowCount)
-                .thenComparingLong(ranked -> ranked.held().part().createdMillis())
-                .reversed())
-        .map(RankedPart::held)
-        .forEachOrdered(held -> {
-          if (Collections.disjoint(coveredFiles, held.part().files())) {
-            coveredFiles.addAll(held.part().files());
-            selected.add(held);
-          }
-        });
+    for (RankedPart part : ranked) {
+      if (Collections.disjoint(coveredFiles, part.held().part().files())) {
+        coveredFiles.addAll(part.held().part().files());
+        selected.add(part);
+      }
+    }
     return selected;
+  }
+
+  private static double sumRowCounts(List<RankedPart> parts) {
+    return parts.stream().mapToDouble(RankedPart::rowCount).sum();
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.job;
 
+import java.util.function.UnaryOperator;
 import com.google.common.base.Ascii;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.history.ValueErasure;
@@ -44,6 +45,9 @@ public final class JobRegistry {
   private static final int MAX_REMEMBERED_SQL_LENGTH = 4000;
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Planning again costs a few percent of this time. */
+  private static final Duration MAX_PLAN_AGE = Duration.ofSeconds(1);
 
   /** Two rounds of the masters' exchange of demands. */
   private static final long DEMAND_PROPAGATION_MILLIS = 600;
@@ -162,13 +166,18 @@ public final class JobRegistry {
       isStep = true;
     }
 
-    /** Blocks until the job is admitted, then starts its tasks. */
-    public RunningJob start(JobPlan plan) {
+    /**
+     * Blocks until the job is admitted, then starts its tasks.
+     *
+     * @param refresher returns the plan to run after a long time in the queue
+     */
+    public RunningJob start(JobPlan plan, UnaryOperator<JobPlan> refresher) {
       tableKeys = ValueErasure.buildTableKeys(plan.plan());
       cancellation.waitFor(permit.getAdmission());
       DemandQueue.Permit granted = waitForPermit(requestResources(plan, workloadClass, userName));
       startedAt = Instant.now();
-      return submitJob(jobId, plan, granted);
+      boolean isStale = Duration.between(submittedAt, startedAt).compareTo(MAX_PLAN_AGE) > 0;
+      return submitJob(jobId, isStale ? refresher.apply(plan) : plan, granted);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.plan.BucketedCopy;
 import com.google.common.collect.Iterables;
 import io.crossdock.exchange.Replication;
 import io.crossdock.plan.PlanNode;
@@ -234,7 +235,9 @@ final class StageDeployment {
     if (run.stage.isIndeterminate() || run.isRoot() || isLastCopyOfIndeterminateRows()) {
       return Replication.AWAITED;
     }
-    return Replication.BACKGROUND;
+    // The buckets of a build are replicated, and nothing but a scan precedes them.
+    BucketedCopy copy = run.stage.copy();
+    return copy != null && copy.build() != null ? Replication.NONE : Replication.BACKGROUND;
   }
 
   /**

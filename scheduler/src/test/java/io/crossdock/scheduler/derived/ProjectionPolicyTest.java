@@ -1,7 +1,18 @@
 package io.crossdock.scheduler.derived;
 
+import static io.crossdock.vector.WorkloadClass.BATCH;
+import static io.crossdock.vector.WorkloadClass.INTERACTIVE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.protocol.derived.CopyDemand;
+import io.crossdock.vector.WorkloadClass;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Split;
@@ -35,6 +46,8 @@ final class ProjectionPolicyTest {
       IntStream.range(0, 100)
           .mapToObj(ProjectionPolicyTest::createSplit)
           .collect(Collectors.toCollection(ArrayList::new));
+  private final BuildSeries series =
+      new BuildSeries((request, builtParts) -> chooseBuilds(request.scan(), builtParts));
   private long limitBytes = Long.MAX_VALUE;
   private long statementId;
 
@@ -142,14 +155,70 @@ final class ProjectionPolicyTest {
   }
 
   @Test
+  void buildsNoPartThatCoversTooLittleOfTheScan() {
+    runScan(94, 100, 0, 4, 5);
+    assertThat(runScan(0, 100, 0, 1)).isEmpty();
+  }
+
+  @Test
+  void prefersReplacementsToMixWithOldParts() {
+    SnapshotFiles snapshot = new SnapshotFiles(splits.subList(0, 10));
+    List<FileId> files = List.copyOf(snapshot.listAllFiles());
+    int[][] ranges = {{0, 6}, {6, 10}, {0, 3}, {3, 8}, {8, 10}};
+    for (int[] range : ranges) {
+      addPart(
+          new CopyPart(
+              "part-" + parts.size(),
+              parts.size(),
+              "table",
+              COLUMNS.subList(0, 1),
+              COLUMNS.subList(0, 2),
+              null,
+              BUCKET_COUNT,
+              files.subList(range[0], range[1]),
+              0));
+    }
+    parts.set(1, new HeldPart(parts.get(1).part(), new BitSet(), new BitSet(), 0));
+    assertThat(snapshot.selectParts(parts, BUCKET_COUNT, COLUMNS.subList(0, 2), Set.copyOf(files)))
+        .containsExactlyInAnyOrderElementsOf(parts.subList(2, 5));
+  }
+
+  @Test
   void statementWaitsOnceTheShufflesBesideTheBuildsWouldMatter() {
     runScan(0, 100, 0, 1);
-    BuildSeries series = new BuildSeries(runScan(0, 100, 0, 1));
-    double byteCount = 4_000_000 * ProjectionPolicy.estimateRowBytes(COLUMNS.subList(0, 2));
-    assertThat(series.addStatement(byteCount)).isFalse();
-    assertThat(series.addStatement(byteCount)).isFalse();
-    assertThat(series.addStatement(byteCount)).isTrue();
-    assertThat(series.addStatement(0)).isFalse();
+    assertThat(addRequest(INTERACTIVE, 4_000_000, 0, 100, 0, 1)).isDone();
+    assertThat(addRequest(INTERACTIVE, 4_000_000, 0, 100, 0, 1)).isDone();
+    assertThat(addRequest(INTERACTIVE, 4_000_000, 0, 100, 0, 1)).isNotDone();
+    assertThat(addRequest(INTERACTIVE, 0, 0, 100, 0, 1)).isDone();
+  }
+
+  @Test
+  void remainingBuildsGetTheColumnsOfLaterStatement() {
+    runScan(0, 100, 0, 1);
+    CompletableFuture<CopyDemand.Reply> first = addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 1);
+    BuildSeries.Step step = requireNonNull(series.startNextStep());
+    assertThat(step.build().part().columns()).hasSameElementsAs(COLUMNS.subList(0, 2));
+    CompletableFuture<CopyDemand.Reply> second = addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 2);
+    series.finishStep(step, true);
+    assertThat(List.of(first, second)).noneMatch(CompletableFuture::isDone);
+
+    List<BucketedCopy.Build> builds = finishSeries();
+    assertThat(countFiles(builds)).isEqualTo(100 - step.build().part().files().size());
+    assertThat(builds).allMatch(build -> build.part().columns().containsAll(COLUMNS.subList(0, 3)));
+    assertThat(first.resultNow().builtPartIds()).hasSize(builds.size() + 1);
+    assertThat(second.resultNow().builtPartIds()).hasSize(builds.size());
+  }
+
+  @Test
+  void queryPreemptsTheBuildOfBatchJob() {
+    runScan(0, 100, 0, 1);
+    addRequest(BATCH, 100_000_000, 94, 100, 0, 4, 5, 6, 7, 8);
+    BuildSeries.Step step = requireNonNull(series.startNextStep());
+    assertThat(step.request().isBatch()).isTrue();
+    addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 1);
+    assertThat(step.preemption()).isDone();
+    series.finishStep(step, false);
+    assertThat(requireNonNull(series.startNextStep()).request().isBatch()).isFalse();
   }
 
   @Test
@@ -169,8 +238,7 @@ final class ProjectionPolicyTest {
     return builds.stream().mapToInt(build -> build.part().files().size()).sum();
   }
 
-  /** Records the scan of a new statement, and completes the builds that it starts. */
-  private List<BucketedCopy.Build> runScan(int firstFile, int endFile, int... columnIndexes) {
+  private ProjectionPolicy.Scan recordScan(int firstFile, int endFile, int... columnIndexes) {
     SnapshotFiles snapshot = new SnapshotFiles(splits);
     ProjectionPolicy.Scan scan =
         ProjectionPolicy.Scan.of(
@@ -178,19 +246,68 @@ final class ProjectionPolicyTest {
             Arrays.stream(columnIndexes).mapToObj(COLUMNS::get).collect(Collectors.toSet()),
             snapshot.listFiles(splits.subList(firstFile, endFile)),
             List.of(),
+            0.25,
             snapshot);
     policy.recordScan(scan, COLUMNS);
+    return scan;
+  }
+
+  private List<BucketedCopy.Build> chooseBuilds(
+      ProjectionPolicy.Scan scan, Collection<HeldPart> heldParts) {
+    return policy.chooseBuilds(
+        scan,
+        new SnapshotFiles(splits),
+        List.copyOf(heldParts),
+        new ProjectionPolicy.Capacity(BUCKET_COUNT, _ -> true, 1, 4L << 30, limitBytes, 1));
+  }
+
+  /** Records the scan of a new statement, and completes the builds that it starts. */
+  private List<BucketedCopy.Build> runScan(int firstFile, int endFile, int... columnIndexes) {
+    ProjectionPolicy.Scan scan = recordScan(firstFile, endFile, columnIndexes);
     // The creation time of a part decides between equal ones.
     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
-    List<BucketedCopy.Build> builds =
-        policy.chooseBuilds(
-            scan,
-            snapshot,
-            parts,
-            new ProjectionPolicy.Capacity(BUCKET_COUNT, _ -> true, 1, 4L << 30, limitBytes, 1));
+    List<BucketedCopy.Build> builds = chooseBuilds(scan, parts);
+    builds.forEach(build -> addPart(build.part()));
+    return builds;
+  }
+
+  private void addPart(CopyPart part) {
     BitSet allBuckets = new BitSet();
     allBuckets.set(0, BUCKET_COUNT);
-    builds.forEach(build -> parts.add(new HeldPart(build.part(), allBuckets, allBuckets, 0)));
+    parts.add(new HeldPart(part, allBuckets, allBuckets, 0));
+  }
+
+  private CompletableFuture<CopyDemand.Reply> addRequest(
+      WorkloadClass workloadClass,
+      long shuffledRowCount,
+      int firstFile,
+      int endFile,
+      int... columnIndexes) {
+    ProjectionPolicy.Scan scan = recordScan(firstFile, endFile, columnIndexes);
+    ScanSource source = new ScanSource.IcebergTable("table", "metadata");
+    CopyDemand demand =
+        new CopyDemand(
+            scan.statementId(),
+            PlanNode.TableScan.of(0, source, List.of()),
+            COLUMNS.subList(0, 1),
+            List.of(),
+            shuffledRowCount * ProjectionPolicy.estimateRowBytes(scan.columns()),
+            scan.minCoverage(),
+            workloadClass,
+            new EvaluationContext(0, 0, "UTC", "user"),
+            1);
+    CompletableFuture<CopyDemand.Reply> reply = new CompletableFuture<>();
+    series.addRequest(
+        new BuildSeries.Request(demand, scan, source, new SnapshotFiles(splits), reply));
+    return reply;
+  }
+
+  private List<BucketedCopy.Build> finishSeries() {
+    List<BucketedCopy.Build> builds = new ArrayList<>();
+    for (BuildSeries.Step step; (step = series.startNextStep()) != null; ) {
+      builds.add(step.build());
+      series.finishStep(step, true);
+    }
     return builds;
   }
 }

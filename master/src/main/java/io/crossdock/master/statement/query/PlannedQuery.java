@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.vector.WorkloadClass;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
@@ -194,17 +195,21 @@ public record PlannedQuery(
     if (!FeatureFlag.BUCKETED_COPIES.isEnabled()) {
       return optimizer.get().optimize(root, null, feedback);
     }
-    CopyRequests copies = createCopyRequests(scope);
-    DistributedPlan plan = optimizer.get().optimize(root, copies, feedback);
-    return isExecuted && copies.publishDemands()
-        ? optimizer.get().optimize(root, createCopyRequests(scope), feedback)
-        : plan;
-  }
-
-  private static CopyRequests createCopyRequests(StatementScope scope) {
-    return new CopyRequests(
-        scope.services().derivedCatalog(),
-        scope.getEvaluationContext(),
-        scope.settings().getSizeEstimateFactor());
+    CopyRequests copies =
+        new CopyRequests(
+            scope.services().derivedCatalog(),
+            scope.getEvaluationContext(),
+            scope
+                .settings()
+                .getWorkloadClass(
+                    root instanceof PlanNode.TableWrite
+                        ? WorkloadClass.BATCH
+                        : WorkloadClass.INTERACTIVE),
+            scope.settings().getSizeEstimateFactor());
+    DistributedPlan plan;
+    do {
+      plan = optimizer.get().optimize(root, copies, feedback);
+    } while (isExecuted && copies.publishDemands());
+    return plan;
   }
 }

@@ -134,7 +134,7 @@ public final class QueryResult implements StatementResult {
                 sql,
                 cancellation);
     try {
-      RunningJob job = tracked.start(jobPlan);
+      RunningJob job = tracked.start(jobPlan, replanner::refreshPlan);
       // The session's thread can be blocked by a client that does not read.
       cancellation.addListener(reason -> {
         if (reason.getSqlState() == SqlState.QUERY_CANCELED) {

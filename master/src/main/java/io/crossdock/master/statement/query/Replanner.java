@@ -2,6 +2,10 @@ package io.crossdock.master.statement.query;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import io.crossdock.plan.Stage;
 import com.google.common.collect.Maps;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.DistributedPlan;
@@ -68,6 +72,32 @@ public final class Replanner {
     feedback = new SizeFeedback();
     restartCount = 0;
     return query.distribute(root, scope, true, feedback);
+  }
+
+  /**
+   * Returns a plan that reads the projections that were built while {@code queued} waited for its
+   * admission, or else {@code queued}.
+   */
+  public JobPlan refreshPlan(JobPlan queued) {
+    Input planned = input;
+    if (planned == null) {
+      return queued;
+    }
+    return Objects.requireNonNullElse(
+        tryPlanAgain(
+            planned,
+            queued,
+            new SizeFeedback(),
+            plan -> !listPartIds(queued.plan()).containsAll(listPartIds(plan))),
+        queued);
+  }
+
+  private static List<String> listPartIds(DistributedPlan plan) {
+    return plan.stages().stream()
+        .map(Stage::copy)
+        .filter(Objects::nonNull)
+        .flatMap(copy -> copy.partIds().stream())
+        .toList();
   }
 
   public int getRestartCount() {
@@ -146,11 +176,21 @@ public final class Replanner {
       return null;
     }
     SizeFeedback next = feedback.withObservation(check, rowCount);
+    return tryPlanAgain(
+        planned,
+        job.getPlan(),
+        next,
+        _ -> next.listChecks().stream().noneMatch(other -> other.key().equals(check.key())));
+  }
+
+  /** Returns null unless the new plan passes {@code isBetter}. */
+  private @Nullable JobPlan tryPlanAgain(
+      Input planned, JobPlan previous, SizeFeedback next, Predicate<DistributedPlan> isBetter) {
     try {
       DistributedPlan plan = planned.query.distribute(planned.root, planned.scope, false, next);
       // The statement's pin protects only the table versions of its first plan.
-      if (next.listChecks().stream().anyMatch(other -> other.key().equals(check.key()))
-          || !job.getPlan().plan().listScannedVersions().containsAll(plan.listScannedVersions())) {
+      if (!isBetter.test(plan)
+          || !previous.plan().listScannedVersions().containsAll(plan.listScannedVersions())) {
         return null;
       }
       JobPlan resolved = planned.resolver.apply(plan);

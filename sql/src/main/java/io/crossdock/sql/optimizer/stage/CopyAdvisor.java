@@ -32,7 +32,8 @@ public interface CopyAdvisor {
    * Records that the statement gains from a copy of {@code scan} that is bucketed by {@code keys}.
    *
    * @param shuffledBytes an estimate of its shuffle without any copy
+   * @param minCoverage the statement reads no parts that have a smaller share of its rows
    */
   void recordDemand(
-      PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes);
+      PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes, double minCoverage);
 }

@@ -72,7 +72,7 @@ final class CopyPlanner {
     if (hasRanges) {
       rangeCandidates.put(candidate.keys(), candidate);
     } else {
-      recordDemand(candidate);
+      recordDemand(candidate, MIN_GROUP_COVERAGE);
     }
     return readCopy(input, candidate, MIN_GROUP_COVERAGE);
   }
@@ -99,23 +99,23 @@ final class CopyPlanner {
   Fragment partitionJoinInput(Fragment input, List<Column> keys, InputSize shuffledRows) {
     Candidate groups = rangeCandidates.get(keys);
     if (groups != null && prefersCopy(groups, shuffledRows)) {
-      recordDemand(groups);
+      recordDemand(groups, MIN_GROUP_COVERAGE);
     }
     Candidate candidate = findCandidate(input, keys, shuffledRows);
     if (candidate == null) {
       return input;
     }
-    recordDemand(candidate);
+    recordDemand(candidate, MIN_JOIN_COVERAGE);
     return readCopy(input, candidate, MIN_JOIN_COVERAGE);
   }
 
-  private void recordDemand(Candidate candidate) {
+  private void recordDemand(Candidate candidate, double minCoverage) {
     requireNonNull(advisor)
         .recordDemand(
             candidate.scan(),
             candidate.keys(),
             candidate.coverage(),
-            candidate.shuffledRows().rowCount() * candidate.shuffledRows().rowBytes());
+            candidate.shuffledRows().rowCount() * candidate.shuffledRows().rowBytes(), minCoverage);
   }
 
   private Fragment readCopy(Fragment input, Candidate candidate, double minCoverage) {
