@@ -2,9 +2,9 @@ package io.crossdock.connectors.cache;
 
 import static io.crossdock.connectors.cache.Pages.PAGE_BYTES;
 
-import io.crossdock.rpc.NodeAddress;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.Counter;

@@ -102,7 +102,12 @@ final class PeerReader {
           return ioScheduler
               .run(ioClass, () -> deliverPages(runs, response.payload(), sink))
               .thenCompose(_ ->
-                  readPages(peer, request.withPages(RoaringBitmap.andNot(pages, received)), sink, isLastSource, computePendingDeadline()));
+                  readPages(
+                      peer,
+                      request.withPages(RoaringBitmap.andNot(pages, received)),
+                      sink,
+                      isLastSource,
+                      computePendingDeadline()));
         })
         .exceptionally(failure -> {
           LOG.debug("Cannot read {} from the cache of {}", section, peer, failure);

@@ -1,9 +1,9 @@
 package io.crossdock.protocol.derived;
 
-import io.crossdock.vector.WorkloadClass;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.WorkloadClass;
 import java.util.List;
 
 /**

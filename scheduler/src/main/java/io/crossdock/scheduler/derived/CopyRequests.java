@@ -1,7 +1,5 @@
 package io.crossdock.scheduler.derived;
 
-import java.util.HashSet;
-import io.crossdock.vector.WorkloadClass;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.BucketedCopy;
@@ -18,8 +16,10 @@ import io.crossdock.sql.optimizer.stage.CopyAdvisor;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +121,9 @@ public final class CopyRequests implements CopyAdvisor {
     double tableRowCount = (double) Math.max(1, snapshot.rowCount);
     return new Coverage(
         new BucketedCopy(
-            inventory.get().bucketCount(), selected.stream().map(held -> held.part().id()).toList(), null),
+            inventory.get().bucketCount(),
+            selected.stream().map(held -> held.part().id()).toList(),
+            null),
         snapshot.countRows(scannedFiles) / tableRowCount,
         coveredRowCount / tableRowCount,
         extraRowCount / tableRowCount);

@@ -2,15 +2,9 @@ package io.crossdock.scheduler.derived;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.concurrent.Future;
-import java.util.concurrent.ConcurrentHashMap;
-import com.google.common.collect.Iterables;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Iterables;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.metadata.Cancellation;
@@ -46,16 +40,22 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -272,7 +272,8 @@ final class ProjectionBuilder implements AutoCloseable {
   private void runSeries(Projection projection, BuildSeries series) {
     boolean isComplete = false;
     try {
-      for (BuildSeries.Step step; (step = callPolicy(series::startNextStep).orElse(null)) != null; ) {
+      for (BuildSeries.Step step;
+          (step = callPolicy(series::startNextStep).orElse(null)) != null; ) {
         BuildSeries.Step finished = step;
         boolean isBuilt = runBuild(step);
         executor.execute(() -> {

@@ -86,7 +86,8 @@ final class ProjectionPolicy {
       Set<FileId> requested =
           2 * snapshot.countRows(files) >= snapshot.rowCount ? snapshot.listAllFiles() : files;
       long[] pathHashes = requested.stream().mapToLong(FileId::pathHash).sorted().toArray();
-      return new Scan(statementId, columns, pathHashes, runColumns, minCoverage, System.currentTimeMillis());
+      return new Scan(
+          statementId, columns, pathHashes, runColumns, minCoverage, System.currentTimeMillis());
     }
 
     boolean hasFile(FileId file) {

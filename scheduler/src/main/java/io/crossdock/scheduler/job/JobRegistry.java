@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.job;
 
-import java.util.function.UnaryOperator;
 import com.google.common.base.Ascii;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.history.ValueErasure;
@@ -35,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,8 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.plan.BucketedCopy;
 import com.google.common.collect.Iterables;
 import io.crossdock.exchange.Replication;
+import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.CommitList;

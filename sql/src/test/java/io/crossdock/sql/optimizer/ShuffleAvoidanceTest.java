@@ -40,7 +40,11 @@ final class ShuffleAvoidanceTest {
 
     @Override
     public void recordDemand(
-        TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes, double minCoverage) {
+        TableScan scan,
+        List<Column> keys,
+        Coverage coverage,
+        double shuffledBytes,
+        double minCoverage) {
       demands.add(
           ((ScanSource.IcebergTable) scan.source()).name()
               + keys.stream().map(Column::name).toList());

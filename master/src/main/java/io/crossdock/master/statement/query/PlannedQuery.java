@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.vector.WorkloadClass;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
@@ -26,6 +25,7 @@ import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -35,5 +35,9 @@ public interface CopyAdvisor {
    * @param minCoverage the statement reads no parts that have a smaller share of its rows
    */
   void recordDemand(
-      PlanNode.TableScan scan, List<Column> keys, Coverage coverage, double shuffledBytes, double minCoverage);
+      PlanNode.TableScan scan,
+      List<Column> keys,
+      Coverage coverage,
+      double shuffledBytes,
+      double minCoverage);
 }

@@ -115,7 +115,8 @@ final class CopyPlanner {
             candidate.scan(),
             candidate.keys(),
             candidate.coverage(),
-            candidate.shuffledRows().rowCount() * candidate.shuffledRows().rowBytes(), minCoverage);
+            candidate.shuffledRows().rowCount() * candidate.shuffledRows().rowBytes(),
+            minCoverage);
   }
 
   private Fragment readCopy(Fragment input, Candidate candidate, double minCoverage) {
