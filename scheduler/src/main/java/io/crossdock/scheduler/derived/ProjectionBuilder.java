@@ -2,6 +2,9 @@ package io.crossdock.scheduler.derived;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import com.google.common.collect.Sets;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
@@ -50,7 +53,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -110,8 +112,8 @@ final class ProjectionBuilder implements AutoCloseable {
   private final CopyInventory inventory;
   private final PartRegistry registry;
   private final Cancellation cancellation = new Cancellation();
-  private final Set<CompletableFuture<CopyDemand.Reply>> pendingReplies =
-      ConcurrentHashMap.newKeySet();
+  private final Set<BuildSeries.Request> pendingRequests =
+      Collections.synchronizedSet(Sets.newIdentityHashSet());
   private final AtomicInteger queuedDemandCount = new AtomicInteger();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
@@ -186,8 +188,8 @@ final class ProjectionBuilder implements AutoCloseable {
     BuildSeries.Request request =
         new BuildSeries.Request(demand, scan, source, snapshot, new CompletableFuture<>());
     addRequest(projection, request);
-    pendingReplies.add(request.reply());
-    return request.reply().whenComplete((_, _) -> pendingReplies.remove(request.reply()));
+    pendingRequests.add(request);
+    return request.reply().whenComplete((_, _) -> pendingRequests.remove(request));
   }
 
   private void addRequest(Projection projection, BuildSeries.Request request) {
@@ -399,7 +401,7 @@ final class ProjectionBuilder implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdown();
-    pendingReplies.forEach(reply -> reply.complete(NO_BUILD));
+    new ArrayList<>(pendingRequests).forEach(request -> request.reply().complete(NO_BUILD));
     cancellation.cancel(new QueryException(SqlState.ADMIN_SHUTDOWN, "the master is stopping"));
   }
 }
