@@ -2,12 +2,10 @@ package io.crossdock.scheduler.derived;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import com.google.common.collect.Sets;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.metadata.Cancellation;
@@ -43,7 +41,9 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
