@@ -78,13 +78,15 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
         Files.createTempDirectory(parent, name + "-"), List.copyOf(optionsByName.values()));
   }
 
-  /** Runs {@code cluster start} with {@code options} and those that save CPU time in a short run, on a new or existing directory. */
+  /**
+   * Runs {@code cluster start} with {@code options} and those that save CPU time in a short run, on
+   * a new or existing directory.
+   */
   public static TestCluster startIn(Path directory, List<String> options) {
     TestCluster testCluster = new TestCluster(new LocalCluster(directory));
     Runtime.getRuntime().addShutdownHook(testCluster.cleanupHook);
     testCluster.cluster.startCluster(
-        Stream.concat(SHORT_RUN_OPTIONS.stream(), options.stream())
-            .toList());
+        Stream.concat(SHORT_RUN_OPTIONS.stream(), options.stream()).toList());
     testCluster.environment = testCluster.cluster.readEnvironment();
     return testCluster;
   }

@@ -94,7 +94,8 @@ final class ClusterOptions {
   @Option(
       names = "--jvm-option",
       paramLabel = "[ROLE:]OPTION",
-      description = "Additional JVM option of the masters and workers, or of the role master, worker or broker; repeatable.")
+      description =
+          "Additional JVM option of the masters and workers, or of the role master, worker or broker; repeatable.")
   private @Nullable List<String> nodeJvmOptions;
 
   @Option(

@@ -29,13 +29,16 @@ class ClusterOptionsTest {
   @Test
   void givesJvmOptionsToTheirRoles() {
     ClusterSpec spec =
-        parseOptions("--base-port=5000 --jvm-option=-Da=b:c --jvm-option=broker:-XX:+UseZGC --jvm-option=worker:-Xss2m")
+        parseOptions(
+                "--base-port=5000 --jvm-option=-Da=b:c --jvm-option=broker:-XX:+UseZGC --jvm-option=worker:-Xss2m")
             .createSpec();
     assertThat(spec.listJvmOptions(NodeRole.MASTER)).containsExactly("-Da=b:c");
     assertThat(spec.listJvmOptions(NodeRole.WORKER)).containsExactly("-Da=b:c", "-Xss2m");
     assertThat(spec.listJvmOptions(NodeRole.BROKER)).containsExactly("-XX:+UseZGC");
     assertThatThrownBy(() ->
-            parseOptions("--base-port=5000 --jvm-option=node:-Xss2m").createSpec().listJvmOptions(NodeRole.MASTER))
+            parseOptions("--base-port=5000 --jvm-option=node:-Xss2m")
+                .createSpec()
+                .listJvmOptions(NodeRole.MASTER))
         .hasMessageContaining("unknown role 'node'");
   }
 

@@ -111,7 +111,11 @@ class FaultScenarioTest {
       assertThat(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES) && process.exitValue() == 0)
           .withFailMessage(
               "%s with seed %d failed; see %s%n%s%s",
-              scenario, SEED, outputDirectory, Files.readString(reportFile), readLastWarnings(outputDirectory))
+              scenario,
+              SEED,
+              outputDirectory,
+              Files.readString(reportFile),
+              readLastWarnings(outputDirectory))
           .isTrue();
     } finally {
       process.destroyForcibly();
