@@ -81,6 +81,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [S3 limits that came from Garage](s3-limits.md)
 - [Checkpoints on a busy blob store](checkpoint-latency.md)
 - [Kafka and S3 as they are operated](real-services.md)
+- [Lambdas, and the abbreviations of other systems](lambdas.md)
 - [Queries on live data](live-queries.md)
 - [A join of ten times the memory beside the views](spilling-join.md)
 - [The workers' disks as one cache](cluster-cache.md)

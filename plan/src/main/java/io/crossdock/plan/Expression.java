@@ -23,7 +23,9 @@ public sealed interface Expression
         Expression.InList,
         Expression.Case,
         Expression.Coalesce,
-        Expression.FieldAccess {
+        Expression.FieldAccess,
+ Expression.Lambda,
+ Expression.Variable {
   DataType type();
 
   /** A constant. */
@@ -140,9 +142,26 @@ public sealed interface Expression
     }
   }
 
+  /**
+   * An argument of a higher-order function. It has no children: {@code body} reads no column, but
+   * only variables, so no rewrite can move a part of it out of its scope.
+   */
+  record Lambda(Expression body) implements Expression {
+    @Override
+    public DataType type() {
+      return body.type();
+    }
+  }
+
+  /**
+   * In the body of a {@link Lambda}, a parameter, or after those one of the call's arguments that
+   * follow the lambda.
+   */
+  record Variable(int index, DataType type) implements Expression {}
+
   default List<Expression> getChildren() {
     return switch (this) {
-      case Column _, Literal _ -> List.of();
+      case Column _, Literal _, Lambda _, Variable _ -> List.of();
       case Call call -> call.arguments();
       case Cast cast -> List.of(cast.operand());
       case Comparison comparison -> List.of(comparison.left(), comparison.right());
@@ -168,7 +187,7 @@ public sealed interface Expression
   /** Returns this expression with {@code mapper} applied to each direct child. */
   default Expression mapChildren(UnaryOperator<Expression> mapper) {
     return switch (this) {
-      case Column _, Literal _ -> this;
+      case Column _, Literal _, Lambda _, Variable _ -> this;
       case Call call -> new Call(call.name(), mapAll(call.arguments(), mapper), call.type());
       case Cast cast -> new Cast(mapper.apply(cast.operand()), cast.type());
       case Comparison comparison ->

@@ -72,10 +72,12 @@ public final class Expressions {
     return expression.mapChildren(child -> replaceColumns(child, replacements));
   }
 
-  /** Returns true if {@code expression} or one of its descendants matches {@code predicate}. */
+  /** Returns true if {@code expression} or a descendant, also in a lambda, matches {@code predicate}. */
   public static boolean containsMatch(Expression expression, Predicate<Expression> predicate) {
     if (predicate.test(expression)) {
       return true;
+    } else if (expression instanceof Expression.Lambda lambda) {
+      return containsMatch(lambda.body(), predicate);
     }
     for (Expression child : expression.getChildren()) {
       if (containsMatch(child, predicate)) {

@@ -72,10 +72,7 @@ record CommonSubexpressions(List<PlanNode.Assignment> shared, List<Expression> o
       case Expression.And _, Expression.Or _, Expression.Case _, Expression.Coalesce _ ->
           expression.getChildren().stream().limit(1).toList();
       case Expression.Call call
-          when call.name().equals(ExpressionCompiler.REDACT_ERRORS)
-              || call.name().equals(FunctionRegistry.TRY_CAST)
-              || call.name().equals(ExpressionCompiler.IS_TRUE_OR_ERROR)
-              || call.name().equals(ExpressionCompiler.CATCH_DATA_ERROR) ->
+ when FunctionRegistry.handlesErrors(call.name()) ->
           List.of();
       default -> expression.getChildren();
     };

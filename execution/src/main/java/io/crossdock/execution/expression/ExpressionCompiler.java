@@ -1,5 +1,6 @@
 package io.crossdock.execution.expression;
 
+import io.crossdock.execution.function.array.LambdaFunctions;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -122,6 +123,13 @@ public final class ExpressionCompiler {
                   .createEvaluator(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(FunctionRegistry.TRY_CAST) ->
           createTryCastEvaluator(call.arguments().getFirst(), call.arguments().getLast());
+      case Expression.Call call when call.name().equals(LambdaFunctions.REDUCE) ->
+          new ReduceEvaluator(call, this, context);
+      case Expression.Call call
+          when call.name().equals(LambdaFunctions.TRANSFORM) || call.name().equals(LambdaFunctions.FILTER) ->
+          new ElementEvaluator(call, this, context);
+      case Expression.Lambda _, Expression.Variable _ ->
+          throw new IllegalArgumentException(expression + " is outside a higher-order function");
       case Expression.Call call -> createCallEvaluator(call);
       case Expression.Cast(Expression operand, DataType type) when operand.type().equals(type) ->
           createEvaluator(operand);

@@ -1,5 +1,11 @@
 package io.crossdock.execution.function;
 
+import io.crossdock.execution.function.string.EditDistance;
+import io.crossdock.execution.function.datetime.CalendarUnits;
+import io.crossdock.execution.function.array.LambdaFunctions;
+import io.crossdock.execution.function.array.ElementFunctions;
+import io.crossdock.execution.function.array.MapFunctions;
+import java.util.stream.Collectors;
 import com.google.common.collect.Sets;
 import io.crossdock.execution.function.arithmetic.DecimalArithmetic;
 import io.crossdock.execution.function.arithmetic.FloatingPointArithmetic;
@@ -48,7 +54,15 @@ public final class FunctionRegistry {
    */
   public static final String TRY_CAST = "try_cast";
 
+  private static final String EXTENSION_CATEGORY = "Extensions";
+
   private static final FunctionTable TABLE = createTable();
+
+  private static final Set<String> EXTENSION_NAMES =
+      TABLE.definitions.stream()
+          .filter(definition -> definition.category.equals(EXTENSION_CATEGORY))
+          .flatMap(definition -> definition.names.stream())
+          .collect(Collectors.toUnmodifiableSet());
 
   private record Resolution(FunctionTable.Overload overload, Signature.Match match) {
     DataType deriveResultType(List<Expression> arguments) {
@@ -102,6 +116,28 @@ public final class FunctionRegistry {
               case Expression.Cast cast -> Casts.canFail(cast.operand().type(), cast.type());
               default -> false;
             });
+  }
+
+  /** Like {@link #canFail}, but ignores the errors of the operands of {@code expression}. */
+  public static boolean canFailItself(Expression expression) {
+    return canFail(
+        expression.mapChildren(operand ->
+            operand instanceof Expression.Literal || operand instanceof Expression.Lambda
+                ? operand
+                : new Column(0, "operand", operand.type())));
+  }
+
+  /** Returns true if the errors of the arguments must arise within the call. */
+  public static boolean handlesErrors(String name) {
+    return name.equals(TRY_CAST) || hasOverloadWith(name, Trait.HANDLES_ERRORS);
+  }
+
+  /**
+   * Returns true if a user function named {@code name} can exist, because an earlier release lacked
+   * the built-in one. Calls keep meaning the user function.
+   */
+  public static boolean canBeUserFunction(String name) {
+    return !hasFunction(name) || EXTENSION_NAMES.contains(name);
   }
 
   /** Resolves a call whose arguments are not literals. */
@@ -257,6 +293,14 @@ public final class FunctionRegistry {
     JsonPathFunctions.defineFunctions(table);
     table.startCategory("Miscellaneous");
     GeneralFunctions.defineFunctions(table);
+    table.startCategory(EXTENSION_CATEGORY);
+    ElementFunctions.defineFunctions(table);
+    MapFunctions.defineFunctions(table);
+    LambdaFunctions.defineFunctions(table);
+JsonPathFunctions.defineQueryFunctions(table);
+CalendarUnits.defineFunctions(table);
+RegexFunctions.defineExtractions(table);
+EditDistance.defineFunctions(table);
     return table;
   }
 }

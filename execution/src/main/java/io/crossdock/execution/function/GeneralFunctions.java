@@ -7,6 +7,7 @@ import static io.crossdock.execution.function.kernel.Trait.DENSE;
 import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 import static io.crossdock.execution.function.kernel.Trait.VOLATILE;
 
+import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
@@ -51,13 +52,13 @@ final class GeneralFunctions {
         .add(
             "anyelement -> anyelement",
             _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
-            INFALLIBLE);
+            INFALLIBLE, Trait.HANDLES_ERRORS);
     table
         .define("is_true_or_error", "Internal: whether the condition is true or has a data error.")
         .add(
             "boolean -> boolean",
             _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
-            ACCEPTS_NULL);
+            ACCEPTS_NULL, Trait.HANDLES_ERRORS);
     table
         .define("catch_data_error", "Internal: the argument's error message.")
         .add(
@@ -65,9 +66,7 @@ final class GeneralFunctions {
             _ ->
                 (_, _, _) -> {
                   throw new IllegalStateException(
-                      "ExpressionCompiler must evaluate catch_data_error");
-                },
-            ACCEPTS_NULL);
+                      "ExpressionCompiler must evaluate catch_data_error"); }, ACCEPTS_NULL, Trait.HANDLES_ERRORS);
     table
         .define("raise_data_error", "Internal: true for NULL, otherwise 22000.")
         .add("text -> boolean", _ -> GeneralFunctions::raiseDataError, ACCEPTS_NULL);

@@ -245,6 +245,8 @@ public final class SinkFilters {
               list.values().stream().map(value -> hashValue(list.operand().type(), value)));
       case Expression.FieldAccess access ->
           hashText(operands + access.operand().type().fields().get(access.fieldIndex()).name());
+      case Expression.Lambda lambda -> hashText("lambda" + computeDigest(lambda.body()));
+      case Expression.Variable variable -> hashText("variable" + variable.index());
       case Expression.Not _ -> hashText("not" + operands);
       case Expression.IsNull _ -> hashText("is null" + operands);
       case Expression.Case _ -> hashText("case" + operands);

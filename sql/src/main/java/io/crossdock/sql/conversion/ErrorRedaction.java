@@ -14,33 +14,7 @@ final class ErrorRedaction {
 
   /** Includes the select list, because a join can compute it before the view's conditions. */
   static PlanNode redactPlan(PlanNode view) {
-    return switch (view.mapInputs(ErrorRedaction::redactPlan)) {
-      case PlanNode.Filter filter ->
-          new PlanNode.Filter(filter.input(), redactExpression(filter.predicate()));
-      case PlanNode.Project project ->
-          new PlanNode.Project(
-              project.input(),
-              project.assignments().stream()
-                  .map(assignment ->
-                      new PlanNode.Assignment(
-                          assignment.column(), redactExpression(assignment.expression())))
-                  .toList());
-      case PlanNode.Join join when join.filter() != null ->
-          PlanNode.Join.of(
-              join.type(),
-              join.left(),
-              join.right(),
-              redactExpression(Objects.requireNonNull(join.filter())),
-              join.markColumn());
-      case PlanNode.Unnest unnest ->
-          new PlanNode.Unnest(
-              unnest.input(),
-              unnest.arrays().stream().map(ErrorRedaction::redactExpression).toList(),
-              unnest.elementColumns(),
-              unnest.ordinalityColumn(),
-              unnest.isOuter());
-      case PlanNode other -> other;
-    };
+    return view.mapInputs(ErrorRedaction::redactPlan).mapExpressions(ErrorRedaction::redactExpression);
   }
 
   /**

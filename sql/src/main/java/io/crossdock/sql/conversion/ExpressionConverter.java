@@ -1,5 +1,6 @@
 package io.crossdock.sql.conversion;
 
+import io.crossdock.sql.syntax.HigherOrderFunction;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -166,7 +167,7 @@ final class ExpressionConverter {
     return switch (construct) {
       case Construct.Constant _, Construct.Parameter _ -> convertLeaf(construct);
       case Construct.OuterColumn reference -> context.getOuterColumn(reference);
-      case Construct.OuterAggregate _, Construct.BoundArgument _ ->
+      case Construct.OuterAggregate _, Construct.BoundArgument _, Construct.LambdaParameter _ ->
           context.getBoundValue(construct);
       case Construct.AggregateBinding(int id) ->
           convertBinding(new Construct.OuterAggregate(id), operands);
@@ -191,6 +192,7 @@ final class ExpressionConverter {
       case Construct.Named _, Construct.SeparateKey _ -> convertExpression(operands.getFirst());
       case Construct.Field(String name) ->
           accessField(convertExpression(operands.getFirst()), name);
+      case Construct.FieldAt field -> accessField(convertExpression(operands.getFirst()), field);
       case Construct.Quantified quantified ->
           predicates.compareWithArray(
               quantified,
@@ -290,6 +292,9 @@ final class ExpressionConverter {
       case ALL_FIELDS ->
           throw QueryException.createUnsupported("(row).* other than as a select item");
       case DEFAULT -> convertLeaf(form);
+      case ALL_OUTPUTS ->
+          throw new QueryException(SqlState.SYNTAX_ERROR, "ALL must be the only item of a query's GROUP BY or ORDER BY");
+      case TRY -> convertTry(coercions.resolveUntyped(withoutMultiplier().convertExpression(operands.getFirst())));
       case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, COLLATE, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);
     };
@@ -437,6 +442,12 @@ final class ExpressionConverter {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
     }
+    HigherOrderFunction function = HigherOrderFunction.findByName(name).orElse(null);
+    if (function != null) {
+      int valueCount = Math.min(function.getValueCount(), operands.size());
+      return new LambdaConverter(context, withoutMultiplier(), name)
+          .convertCall(function, convertExpressions(operands.subList(0, valueCount)), operands.subList(valueCount, operands.size()));
+    }
     List<Expression> arguments =
         (Coercions.TEXT_OUTPUT_FUNCTIONS.contains(name) ? withPreservedScales() : this)
             .convertExpressions(operands);
@@ -451,6 +462,13 @@ final class ExpressionConverter {
         reference,
         convertExpression(operands.getFirst()),
         () -> convertExpression(operands.getLast()));
+  }
+
+  /** The second argument is the part whose errors are raised. Only a cast has a kernel without exceptions. */
+  private static Expression convertTry(Expression value) {
+    Expression operand =
+        value instanceof Expression.Cast cast && !FunctionRegistry.canFail(cast.operand()) ? cast.operand() : Literal.ofBoolean(true);
+    return new Expression.Call(FunctionRegistry.TRY_CAST, List.of(value, operand), value.type());
   }
 
   private Expression convertTryCast(RexNode operand, TypeName type) {
@@ -531,6 +549,16 @@ final class ExpressionConverter {
           "column \"%s\" not found in data type %s".formatted(name, row.type()));
     }
     return coercions.modifiers.recordField(new Expression.FieldAccess(row, index));
+  }
+
+  private Expression accessField(Expression row, Construct.FieldAt field) {
+    int fieldCount = row.type().kind() == TypeKind.ROW ? row.type().fields().size() : 1;
+    if (fieldCount != field.fieldCount()) {
+      throw new QueryException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "unnest has %d columns available but %d columns specified".formatted(fieldCount, field.fieldCount()));
+    }
+    return coercions.modifiers.recordField(new Expression.FieldAccess(row, field.index()));
   }
 
   private Expression convertBetween(List<RexNode> operands, boolean isSymmetric) {

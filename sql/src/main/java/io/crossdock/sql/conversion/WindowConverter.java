@@ -1,5 +1,8 @@
 package io.crossdock.sql.conversion;
 
+import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.AggregateSignature;
 import io.crossdock.execution.function.ResolvedFunction;
@@ -115,12 +118,40 @@ final class WindowConverter {
                   LogicalNodes.WHOLE_PARTITION.end(),
                   frame.exclusion());
     }
+    if (function.isDistinct()) {
+      Column occurrence = numberOccurrences(arguments, filterColumn, partitionKeys, sortKeys, frame);
+      Expression isFirst = new Expression.Comparison(ComparisonOperator.EQUAL, occurrence, Expression.Literal.ofLong(DataType.BIGINT, 1));
+      filterColumn = builder.computeColumn(filterColumn == null ? isFirst : new Expression.And(List.of(filterColumn, isFirst)));
+      if (frame.mode() == WindowCall.FrameMode.ROWS) {
+        // Among peers, the occurrence that counts must precede the others.
+        sortKeys = Plans.concatenate(sortKeys, List.of(new SortKey(occurrence, true, false)));
+      }
+    }
     builder.addWindowCall(
         partitionKeys,
         sortKeys,
         new WindowCall(
             output, function.name(), arguments, filterColumn, function.ignoresNulls(), frame));
     return output;
+  }
+
+  /**
+   * Returns the number of each row among those of its partition with equal arguments. A frame that
+   * starts with the partition contains a value exactly if it contains its first occurrence.
+   */
+  private Column numberOccurrences(
+      List<Expression> arguments, @Nullable Column filter, List<Column> partitionKeys, List<SortKey> sortKeys, WindowCall.Frame frame) {
+    if (frame.start().kind() != BoundKind.UNBOUNDED_PRECEDING || frame.exclusion() != WindowCall.Exclusion.NO_OTHERS) {
+      throw QueryException.createUnsupported("DISTINCT in a window whose frame has EXCLUDE or does not start at UNBOUNDED PRECEDING");
+    }
+    List<Column> keys =
+        Stream.of(partitionKeys.stream(), arguments.stream().filter(Column.class::isInstance).map(Column.class::cast), Stream.ofNullable(filter))
+            .flatMap(columns -> columns)
+            .distinct()
+            .toList();
+    Column occurrence = context.createColumn("occurrence", DataType.BIGINT);
+    builder.addWindowCall(keys, sortKeys, new WindowCall(occurrence, "row_number", List.of(), null, false, LogicalNodes.DEFAULT_FRAME));
+    return occurrence;
   }
 
   /** Recognizes {@code ORDER BY 1} and {@code ORDER BY (SELECT NULL)}, which request no order. */

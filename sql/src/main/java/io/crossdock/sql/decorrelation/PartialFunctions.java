@@ -157,10 +157,6 @@ public final class PartialFunctions {
 
   private static boolean canFailItself(Expression expression) {
     return !Expressions.findColumns(expression).isEmpty()
-        && FunctionRegistry.canFail(
-            expression.mapChildren(operand ->
-                operand instanceof Expression.Literal
-                    ? operand
-                    : new Column(0, "operand", operand.type())));
+        && FunctionRegistry.canFailItself(expression);
   }
 }

@@ -245,6 +245,8 @@ public final class PlanPrinter {
               .collect(
                   Collectors.joining(
                       " ", "CASE ", " ELSE " + formatExpression(defaultResult) + " END"));
+      case Expression.Lambda lambda -> "lambda " + formatExpression(lambda.body());
+      case Expression.Variable variable -> "$" + (variable.index() + 1);
       case Coalesce coalesce -> "coalesce(" + formatList(coalesce.operands()) + ")";
       case FieldAccess access ->
           formatExpression(access.operand())

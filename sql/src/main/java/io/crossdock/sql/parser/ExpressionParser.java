@@ -59,6 +59,7 @@ final class ExpressionParser {
   private final QueryGrammar cursor;
   final TypeParser typeParser;
   final FunctionParser functionParser;
+  final LambdaParser lambdaParser;
   IntFunction<SqlNode> parameterFactory = number -> createCall(new Construct.Parameter(number));
   private int parameterCount;
 
@@ -66,6 +67,7 @@ final class ExpressionParser {
     this.cursor = cursor;
     typeParser = new TypeParser(cursor);
     functionParser = new FunctionParser(cursor);
+ lambdaParser = new LambdaParser(cursor);
   }
 
   /** Returns the highest parameter number since the last call. */
@@ -396,7 +398,11 @@ final class ExpressionParser {
       }
       names.add(cursor.parseLabel());
     }
-    return cursor.isAt("(") ? functionParser.parseCall(names) : createIdentifier(names);
+    if (cursor.isAt("(")) {
+      return functionParser.parseCall(names);
+    }
+    SqlNode parameter = lambdaParser.findParameter(names);
+    return parameter != null ? parameter : createIdentifier(names);
   }
 
   /** Omits the database of {@code database.schema.table.column}. */
@@ -411,6 +417,9 @@ final class ExpressionParser {
       return SyntaxNodes.createNull();
     } else if (cursor.acceptTokens("true") || cursor.acceptTokens("false")) {
       return createConstant(ConstantKind.BOOLEAN, keyword);
+    } else if (Keywords.isAllOutputs(cursor.getPreviousToken(), cursor.peekToken())) {
+      cursor.readToken();
+      return createCall(Form.ALL_OUTPUTS);
     } else if (cursor.acceptTokens("default")) {
       return createCall(Form.DEFAULT);
     } else if (cursor.acceptTokens("case")) {

@@ -62,6 +62,7 @@ final class FromParser {
   private static final int MAX_JOIN_WORD_COUNT = 3;
 
   private final QueryGrammar cursor;
+ private final PivotParser pivotParser;
   private final List<QualifiedName> referencedNames = new ArrayList<>();
   private final WithItemSorter withItemSorter = new WithItemSorter();
   private int anonymousItemCount;
@@ -70,6 +71,7 @@ final class FromParser {
 
   FromParser(QueryGrammar cursor) {
     this.cursor = cursor;
+ pivotParser = new PivotParser(cursor);
   }
 
   SqlNode parseFromList() throws ParseException {
@@ -282,6 +284,20 @@ final class FromParser {
   }
 
   private SqlNode parseItem() throws ParseException {
+    SqlNode item = parsePrimaryItem();
+    for (int clauseCount = 1; pivotParser.isAtClause(); clauseCount++) {
+      if (clauseCount > ConstructCall.MAX_DEPTH) {
+        throw ConstructCall.createDepthError();
+      }
+      item = applyAlias(pivotParser.parseClause(item), parseAlias(createAnonymousName()), isLateral(item));
+    }
+    if (cursor.isAt("match_recognize", "(")) {
+      throw QueryException.createUnsupported("MATCH_RECOGNIZE");
+    }
+    return item;
+  }
+
+  private SqlNode parsePrimaryItem() throws ParseException {
     boolean isLateral = cursor.acceptTokens("lateral");
     cursor.acceptTokens("only");
     cursor.refuseTokens("rows", "from");
@@ -296,6 +312,9 @@ final class FromParser {
       }
       Alias alias = parseAlias("");
       return addAlias(new AliasedJoin(join, alias.name(), alias.columnNames()), alias.name());
+    }
+    if (cursor.acceptTokens("json_table", "(")) {
+      return applyAlias(new JsonQueryParser(cursor).parseTable(), parseAlias("json_table"), true);
     }
     boolean hasTableKeyword = cursor.acceptTokens("table", "(");
     QualifiedName name = cursor.parseQualifiedName();
@@ -468,6 +487,8 @@ final class FromParser {
     List<SqlNode> items = new ArrayList<>();
     if (name.equals("unnest") && call.operandCount() > 1) {
       call.getOperandList().forEach(array -> items.add(SyntaxNodes.createFunction(name, array)));
+    } else if (name.equals("unnest") && alias.columnNames().size() > (hasOrdinality ? 2 : 1)) {
+      return applyAlias(selectFields(call, alias.columnNames().size(), hasOrdinality), alias, true);
     } else if (name.equals("pg_options_to_table") && call.operandCount() == 1) {
       items.add(
           addAlias(
@@ -496,6 +517,21 @@ final class FromParser {
       items.add(addAlias(createCall(Form.ORDINALITY), "ordinality"));
     }
     return applyAlias(Queries.createSelect(items, null), alias, true);
+  }
+
+  /** Returns the query of {@code columnCount} columns: the fields of the rows of {@code unnest}, and the ordinality. */
+  private SqlNode selectFields(SqlNode unnest, int columnCount, boolean hasOrdinality) {
+    int fieldCount = columnCount - (hasOrdinality ? 1 : 0);
+    List<SqlNode> elementItems = new ArrayList<>(List.of(addAlias(unnest, "element")));
+    List<SqlNode> items = new ArrayList<>();
+    for (int i = 0; i < fieldCount; i++) {
+      items.add(createCall(new Construct.FieldAt(i, fieldCount), createIdentifier("element")));
+    }
+    if (hasOrdinality) {
+      elementItems.add(addAlias(createCall(Form.ORDINALITY), "ordinality"));
+      items.add(createIdentifier("ordinality"));
+    }
+    return Queries.createSelect(items, addAlias(Queries.createSelect(elementItems, null), createAnonymousName()));
   }
 
   /** Parses the column definitions of {@code json_to_record} or {@code json_to_recordset}. */
@@ -548,7 +584,7 @@ final class FromParser {
   private boolean isAtAlias() {
     return cursor.isAt("as")
         || (cursor.peekToken().isIdentifier()
-            && !cursor.isAtQualify()
+            && !cursor.isAtQualify() && !pivotParser.isAtClause() && !cursor.isAt("match_recognize", "(")
             && peekJoinWords().isEmpty());
   }
 
@@ -584,7 +620,7 @@ final class FromParser {
     return cursor.expressionParser.parseExpression();
   }
 
-  private static SqlJoin createJoin(
+  static SqlJoin createJoin(
       SqlNode left,
       boolean isNatural,
       JoinType type,

@@ -107,7 +107,8 @@ final class FunctionParser {
           case "substring" -> parseSubstring();
           case "overlay" -> parseOverlay();
           case "trim" -> parseTrim();
-          case "make_interval" -> parseMakeInterval();
+          case "json_value", "json_query", "json_exists" -> new JsonQueryParser(cursor).parseFunction(name);
+ case "make_interval" -> parseMakeInterval();
           case "coalesce" -> createCall(Form.COALESCE, cursor.parseList(this::parseExpression));
           case "try_cast" -> {
             SqlNode value = parseExpression();
@@ -210,9 +211,11 @@ final class FunctionParser {
         !cursor.isAt(")") && (position == 0 || cursor.acceptTokens(","));
         position++) {
       int index = position;
-      if (cursor.peekToken().getNext().matches("=>")) {
+      if (cursor.peekToken().getNext().matches("=>") || cursor.peekToken().getNext().matches(":")) {
         index = INTERVAL_PARAMETERS.indexOf(cursor.parseIdentifier());
-        cursor.readToken();
+        if (cursor.readToken().matches(":")) {
+          cursor.expectTokens("=");
+        }
       }
       if (index < 0 || index >= arguments.size()) {
         throw new QueryException(
@@ -231,7 +234,7 @@ final class FunctionParser {
 
     boolean hasStar = !isDistinct && cursor.acceptTokens("*");
     List<SqlNode> arguments =
-        hasStar || cursor.isAt(")") ? new ArrayList<>() : cursor.parseList(this::parseExpression);
+        hasStar || cursor.isAt(")") ? new ArrayList<>() : cursor.expressionParser.lambdaParser.parseArguments(name);
     arguments = argumentMapper.apply(arguments);
     List<SqlNode> sortItems = parseSortItems();
     boolean ignoresNulls = parseNullTreatment();
@@ -268,9 +271,8 @@ final class FunctionParser {
       operands.add(filter);
     }
     if (cursor.acceptTokens("over")) {
-      if (isDistinct || !sortItems.isEmpty()) {
-        throw QueryException.createUnsupported(
-            "DISTINCT or ORDER BY in the arguments of a window function");
+      if (!sortItems.isEmpty()) {
+        throw QueryException.createUnsupported("ORDER BY in the arguments of a window function");
       }
       operands.add(
           cursor.isAt("(")
@@ -278,7 +280,7 @@ final class FunctionParser {
               : createCall(
                   new Construct.WindowSpecification(cursor.parseIdentifier(), 0, List.of(), null)));
       return createCall(
-          new Construct.WindowFunction(name, arguments.size(), filter != null, ignoresNulls),
+          new Construct.WindowFunction(name, arguments.size(), isDistinct, filter != null, ignoresNulls),
           operands);
     } else if (ignoresNulls) {
       throw TokenCursor.createSyntaxError("IGNORE NULLS requires an OVER clause");

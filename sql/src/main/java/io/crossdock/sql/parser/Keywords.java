@@ -44,6 +44,9 @@ final class Keywords {
           entry(")", RPAREN),
           entry(",", COMMA));
 
+  private static final Set<String> CLAUSE_ENDS =
+      Set.of("; ) having window qualify order limit offset fetch union intersect except with asc desc nulls".split(" "));
+
   private Keywords() {}
 
   static List<String> listReservedWords() {
@@ -61,7 +64,7 @@ final class Keywords {
     return switch (token.category) {
       case END -> EOF;
       case QUOTED_IDENTIFIER -> IDENTIFIER;
-      case RESERVED_WORD, PUNCTUATION -> RESERVED_KINDS.getOrDefault(token.image, OTHER);
+      case RESERVED_WORD, PUNCTUATION -> isAllOutputs(previous, token) ? OTHER : RESERVED_KINDS.getOrDefault(token.image, OTHER);
       case STRING, NUMBER, PARAMETER, OPERATOR -> OTHER;
       case WORD ->
           switch (token.image) {
@@ -76,5 +79,12 @@ final class Keywords {
             default -> IDENTIFIER;
           };
     };
+  }
+
+  /** Returns true for the ALL of GROUP BY ALL or ORDER BY ALL that no list of keys follows. */
+  static boolean isAllOutputs(SqlToken previous, SqlToken token) {
+    return previous.matches("by")
+        && token.matches("all")
+        && (token.getNext().category == SqlToken.Category.END || CLAUSE_ENDS.contains(token.getNext().getKeyword()));
   }
 }

@@ -1,5 +1,8 @@
 package io.crossdock.sql.parser;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.crossdock.vector.SqlState;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Form;
 import io.crossdock.sql.syntax.Queries;
@@ -52,15 +55,71 @@ final class SelectParser {
 
   private SqlNode parseSelectItem() throws ParseException {
     if (cursor.acceptTokens("*")) {
-      return SqlIdentifier.star(SqlParserPos.ZERO);
+      return parseStarModifiers(SqlIdentifier.star(SqlParserPos.ZERO));
     }
     SqlNode item = parseExpression();
+    if (item instanceof SqlIdentifier star && star.isStar() && !cursor.isAt("as")) {
+      item = parseStarModifiers(star);
+    }
     if (cursor.acceptTokens("as")) {
       return SyntaxNodes.addAlias(item, cursor.parseLabel());
     }
     return cursor.peekToken().isIdentifier()
         ? SyntaxNodes.addAlias(item, cursor.parseIdentifier())
         : item;
+  }
+
+  private SqlNode parseStarModifiers(SqlIdentifier star) throws ParseException {
+    List<List<String>> excludedNames =
+        acceptModifier("exclude") || acceptModifier("except") ? parseModifierItems(this::parseColumnReference) : List.of();
+    Map<String, SqlNode> replacements =
+        acceptModifier("replace")
+            ? collectByColumn(parseModifierItems(() -> {
+                  SqlNode value = parseExpression();
+                  cursor.expectTokens("as");
+                  return Map.entry(cursor.parseLabel(), value);
+                }))
+            : Map.of();
+    Map<String, String> newNames =
+        acceptModifier("rename")
+            ? collectByColumn(parseModifierItems(() -> {
+                  String name = cursor.parseIdentifier();
+                  cursor.expectTokens("as");
+                  return Map.entry(name, cursor.parseLabel());
+                }))
+            : Map.of();
+    return excludedNames.isEmpty() && replacements.isEmpty() && newNames.isEmpty()
+        ? star
+        : SyntaxNodes.createCall(
+            new Construct.ModifiedStar(star.names.subList(0, star.names.size() - 1), excludedNames, List.copyOf(replacements.keySet()), newNames),
+            List.copyOf(replacements.values()));
+  }
+
+  private boolean acceptModifier(String keyword) {
+    SqlToken next = cursor.peekToken().getNext();
+    return (next.matches("(") || next.isIdentifier()) && cursor.acceptTokens(keyword);
+  }
+
+  private <T> List<T> parseModifierItems(TokenCursor.ElementParser<T> parser) throws ParseException {
+    return cursor.isAt("(") ? cursor.parseParenthesizedList(parser) : List.of(parser.parseElement());
+  }
+
+  private List<String> parseColumnReference() throws ParseException {
+    List<String> names = new ArrayList<>(List.of(cursor.parseIdentifier()));
+    while (cursor.acceptTokens(".")) {
+      names.add(cursor.parseLabel());
+    }
+    return names;
+  }
+
+  private static <T> Map<String, T> collectByColumn(List<Map.Entry<String, T>> entries) {
+    Map<String, T> values = new LinkedHashMap<>();
+    for (Map.Entry<String, T> entry : entries) {
+      if (values.put(entry.getKey(), entry.getValue()) != null) {
+        throw new QueryException(SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once".formatted(entry.getKey()));
+      }
+    }
+    return values;
   }
 
   /** Parses the rows of VALUES into a select list of one value list per column. */

@@ -69,7 +69,7 @@ final class ClockConditions {
                   join.outputs(),
                   join.isBroadcast());
           default -> {
-            listExpressions(node).forEach(ClockConditions::checkFunctions);
+            node.getExpressions().stream().forEach(ClockConditions::checkFunctions);
             yield node;
           }
         };
@@ -175,7 +175,7 @@ final class ClockConditions {
   /** Refuses a plan in which a placeholder remains. */
   static void checkNoClock(PlanNode plan) {
     if (plan.findNodes(PlanNode.class).stream()
-        .flatMap(ClockConditions::listExpressions)
+        .flatMap(node -> node.getExpressions().stream())
         .anyMatch(ClockConditions::readsClock)) {
       throw StreamPlanner.refuse(
           "the function now in a query over a joined table, or in this condition of an outer, semi or anti join,");
@@ -207,6 +207,9 @@ final class ClockConditions {
    * Refuses functions whose value would be that of the creation time, or would change on replay.
    */
   static void checkFunctions(Expression expression) {
+    if (expression instanceof Expression.Lambda lambda) {
+      checkFunctions(lambda.body());
+    }
     if (expression instanceof Expression.Cast(Expression.Literal literal, DataType type)
         && TypeCoercion.canCastImplicitly(type, DataType.TIMESTAMPTZ)
         && Casts.isRelativeTime(literal.value().toString())) {
@@ -227,18 +230,6 @@ final class ClockConditions {
       throw StreamPlanner.refuse("the function " + call.name());
     }
     expression.getChildren().forEach(ClockConditions::checkFunctions);
-  }
-
-  private static Stream<Expression> listExpressions(PlanNode node) {
-    return switch (node) {
-      case PlanNode.Filter filter -> Stream.of(filter.predicate());
-      case PlanNode.TableScan scan -> Stream.ofNullable(scan.filter());
-      case PlanNode.Join join -> Stream.ofNullable(join.filter());
-      case PlanNode.Project project ->
-          project.assignments().stream().map(PlanNode.Assignment::expression);
-      case PlanNode.Unnest unnest -> unnest.arrays().stream();
-      default -> Stream.empty();
-    };
   }
 
   private static Expression replaceClock(Expression expression, Expression clock) {

@@ -202,10 +202,6 @@ public final class PlanDefects {
                 && divisor > 0))) {
       return false;
     }
-    return FunctionRegistry.canFail(
-        expression.mapChildren(operand ->
-            operand instanceof Expression.Literal
-                ? operand
-                : new Column(0, "operand", operand.type())));
+    return FunctionRegistry.canFailItself(expression);
   }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.sql.syntax;
 
+import java.util.Map;
+import org.apache.calcite.sql.SqlNode;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.QualifiedName;
@@ -64,7 +66,11 @@ public sealed interface Construct {
     /** A name with COLLATE, which as a sort key is an expression and not an output name. */
     COLLATE,
     /** In a {@link ValueList}, the next operand. */
-    OPERAND
+    OPERAND,
+    /** The keyword of GROUP BY ALL and ORDER BY ALL. */
+    ALL_OUTPUTS,
+    /** Its operand, or NULL where that has a data error. */
+    TRY
   }
 
   /** Holds the condition of an {@link ExtendedJoin}. */
@@ -116,6 +122,22 @@ public sealed interface Construct {
 
   record Field(String name) implements Construct {}
 
+  /** The field at {@code index} of a row that must have {@code fieldCount} fields. */
+  record FieldAt(int index, int fieldCount) implements Construct {}
+
+  /**
+   * Identifies a lambda among those that enclose an expression.
+   *
+   * @param callDepth the number of enclosing user functions, whose arguments can read other lambdas
+   * @param lambdaDepth the number of enclosing lambdas within one text
+   */
+  record LambdaId(int callDepth, int lambdaDepth) {}
+
+  /** Operand: the body. */
+  record Lambda(LambdaId id, int parameterCount) implements Construct {}
+
+  record LambdaParameter(LambdaId lambda, int index) implements Construct {}
+
   /**
    * An IN list, or one column of VALUES. Constants and parameters are items and not operands, so
    * that Calcite does no work for them.
@@ -139,7 +161,7 @@ public sealed interface Construct {
       implements Construct {}
 
   /** Operands: the arguments, the filter, then a {@link WindowSpecification}. */
-  record WindowFunction(String name, int argumentCount, boolean hasFilter, boolean ignoresNulls)
+  record WindowFunction(String name, int argumentCount, boolean isDistinct, boolean hasFilter, boolean ignoresNulls)
       implements Construct {}
 
   /** A window frame without its offsets. */
@@ -163,6 +185,19 @@ public sealed interface Construct {
 
   /** A select item: all columns, of which the first have new names. */
   record RenamedStar(String relationName, List<String> names) implements Construct {}
+
+  /**
+   * A select item: a star with EXCLUDE, REPLACE or RENAME. Operands: the replacements.
+   *
+   * @param qualifier the names before the star
+   */
+  record ModifiedStar(List<String> qualifier, List<List<String>> excludedNames, List<String> replacedNames, Map<String, String> newNames) implements Construct {}
+
+  /**
+   * The select item of an input of UNION BY NAME: the columns of {@code left} and then the others of
+   * {@code right}, with NULL for those that the input lacks.
+   */
+  record UnionColumns(SqlNode left, SqlNode right) implements Construct {}
 
   /** A column of an enclosing query, or of an earlier FROM item, after name resolution. */
   record OuterColumn(SqlValidatorNamespace fromItem, int index) implements Construct {}

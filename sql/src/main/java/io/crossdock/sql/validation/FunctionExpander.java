@@ -1,5 +1,7 @@
 package io.crossdock.sql.validation;
 
+import io.crossdock.sql.parser.ExtensionMacros;
+import io.crossdock.sql.syntax.SetReturningFunctions;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.QualifiedName;
@@ -43,17 +45,21 @@ final class FunctionExpander {
 
   private SqlNode createCall(
       Construct construct, List<SqlNode> operands, @Nullable String schemaName, int depth) {
+    if (construct instanceof Construct.Lambda) {
+      validateLambdaBody(operands.getFirst());
+    }
     QualifiedName name =
         switch (construct) {
           case Construct.QualifiedFunction function -> function.name();
-          case Construct.Function function when !FunctionRegistry.hasFunction(function.name()) ->
+          case Construct.Function function when FunctionRegistry.canBeUserFunction(function.name()) ->
               new QualifiedName(schemaName, function.name());
           default -> null;
         };
     RelationResolver.ResolvedFunction function =
         name == null ? null : functionFinder.apply(name).orElse(null);
     if (function == null && !(construct instanceof Construct.QualifiedFunction)) {
-      return SyntaxNodes.createCall(construct, operands);
+      SqlNode expansion = name == null ? null : ExtensionMacros.expandCall(name.name(), operands);
+      return expansion != null ? expansion : SyntaxNodes.createCall(construct, operands);
     } else if (function == null
         || function.definition().parameterTypes().size() != operands.size()) {
       throw new QueryException(
@@ -81,6 +87,34 @@ final class FunctionExpander {
               .formatted(name, MAX_VISITED_NODE_COUNT));
     }
     return expansion;
+  }
+
+  /** These constructs are evaluated once per row or group, and so not for each element. */
+  private static void validateLambdaBody(SqlNode node) {
+    if (!(node instanceof ConstructCall call)) {
+      return;
+    }
+    Construct construct = call.getConstruct();
+    if (construct == Construct.Form.QUERY
+        || construct.isVolatile()
+        || construct instanceof Construct.WindowFunction
+        || (construct instanceof Construct.Function(String name) && SetReturningFunctions.hasFunction(name))
+        || (construct instanceof Construct.Aggregate && SyntaxNodes.containsConstruct(call, Construct.LambdaParameter.class::isInstance))) {
+      throw QueryException.createUnsupported(
+          "a subquery, an aggregate of a parameter, or a window, volatile or set-returning function in a lambda");
+    }
+    call.getOperandList().forEach(FunctionExpander::validateLambdaBody);
+  }
+
+  /** Keeps the lambdas of a function's body from binding the parameters in its arguments. */
+  private static Construct setCallDepth(Construct construct, int depth) {
+    return switch (construct) {
+      case Construct.Lambda(Construct.LambdaId id, int parameterCount) ->
+          new Construct.Lambda(new Construct.LambdaId(depth, id.lambdaDepth()), parameterCount);
+      case Construct.LambdaParameter(Construct.LambdaId id, int index) ->
+          new Construct.LambdaParameter(new Construct.LambdaId(depth, id.lambdaDepth()), index);
+      default -> construct;
+    };
   }
 
   /** An aggregate or subquery becomes one column. Counts at most one node above the limit. */
@@ -158,7 +192,7 @@ final class FunctionExpander {
       SqlNode node, Map<String, SqlNode> argumentsByName, String schemaName, int depth) {
     if (node instanceof ConstructCall call) {
       return createCall(
-          call.getConstruct(),
+          setCallDepth(call.getConstruct(), depth),
           call.getOperandList().stream()
               .map(operand -> substituteArguments(operand, argumentsByName, schemaName, depth))
               .toList(),

@@ -1,5 +1,7 @@
 package io.crossdock.sql.validation;
 
+import java.util.HashSet;
+import org.apache.calcite.sql.SqlKind;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
@@ -45,6 +47,7 @@ final class SelectResolver {
   private final Map<String, ConstructCall> windows = new HashMap<>();
   private final NameResolver nameResolver;
   private final List<VisibleColumn> outputs = new ArrayList<>();
+  private final Set<String> outputAliases = new HashSet<>();
   private final List<SqlNode> groupKeys = new ArrayList<>();
   private final Set<Integer> keyOutputIndexes = new LinkedHashSet<>();
   private final ConstantKeys constantKeys = new ConstantKeys();
@@ -73,7 +76,9 @@ final class SelectResolver {
       }
     }
     select.getWindowList().clear();
+    nameResolver.setOutputFinder(this::findReusableOutput);
     select.getSelectList().forEach(this::addOutputs);
+    nameResolver.setOutputFinder(_ -> null);
     if (outputs.isEmpty()) {
       addOutput(Queries.PLACEHOLDER_COLUMN, SyntaxNodes.createNull());
     }
@@ -81,6 +86,7 @@ final class SelectResolver {
     if (select.getWhere() != null) {
       select.setWhere(refuseAggregates(nameResolver.resolveExpression(select.getWhere()), "WHERE"));
     }
+    SelectShorthands.expandAllOutputs(select, outputs);
     if (select.getGroup() != null) {
       GroupingSets.validateSetCount(select.getGroup());
       hasGroupingSets =
@@ -178,6 +184,17 @@ final class SelectResolver {
         addOutput(
             i < names.size() ? names.get(i) : columns.get(i).name(), columns.get(i).expression());
       }
+    } else if (item instanceof ConstructCall call && call.getConstruct() instanceof Construct.ModifiedStar star) {
+      outputs.addAll(
+          SelectShorthands.modifyColumns(
+              star.qualifier().isEmpty()
+                  ? getAllColumns()
+                  : nameResolver.expandStar(new SqlIdentifier(star.qualifier(), SqlParserPos.ZERO).plusStar()),
+              star,
+              call.getOperandList(),
+              nameResolver));
+    } else if (SyntaxNodes.findConstruct(item) instanceof Construct.UnionColumns union) {
+      outputs.addAll(SelectShorthands.alignColumns(getAllColumns(), union, validator));
     } else if (item instanceof ConstructCall call
         && call.getConstruct() == Construct.Form.ALL_FIELDS) {
       addFields(nameResolver.resolveExpression(call.operand(0)));
@@ -192,12 +209,24 @@ final class SelectResolver {
             SyntaxNodes.createCall(new Construct.Named("column" + outputs.size()), expression);
       }
       addOutput(ColumnNames.getName(item, validator), expression);
+      if (item.getKind() == SqlKind.AS) {
+        outputAliases.add(outputs.getLast().name());
+      }
     }
     if (outputs.size() > MAX_COLUMN_COUNT) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "select lists can have at most " + MAX_COLUMN_COUNT + " entries");
     }
+  }
+
+  /** Returns the earlier select item with the alias {@code name}, which its reader computes again. */
+  private @Nullable SqlNode findReusableOutput(String name) {
+    SqlNode output = outputAliases.contains(name) ? findOutput(name) : null;
+    if (output != null) {
+      SelectShorthands.validateReuse(name, output);
+    }
+    return output;
   }
 
   private void addFields(SqlNode row) {
@@ -449,7 +478,7 @@ final class SelectResolver {
             new Construct.WindowSpecification(null, keys.size(), sortOrders, null),
             operands.stream().map(this::finishValue).toList());
     SqlNode rowNumber =
-        SyntaxNodes.createCall(new Construct.WindowFunction("row_number", 0, false, false), window);
+        SyntaxNodes.createCall(new Construct.WindowFunction("row_number", 0, false, false, false), window);
     return SyntaxNodes.createCall(
         new Construct.Operator("="),
         rowNumber,

@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.json;
 
+import com.google.common.base.CharMatcher;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.json.JsonPathContext.Path;
 import io.crossdock.execution.function.json.JsonPathParser.ParsedPath;
@@ -62,8 +63,50 @@ public final class JsonPathFunctions {
             PARAMETERS + "jsonb",
             mapPaths(
                 (context, path, isSilent) ->
-                    queryItems(context, path, isSilent).stream().findFirst().orElse(null),
-                false));
+                    queryItems(context, path, isSilent).stream().findFirst().orElse(null), false));
+  }
+
+  /** The parts of JSON_TABLE and JSON_VALUE. An error of the path gives no item. */
+  public static void defineQueryFunctions(FunctionTable table) {
+    table
+        .define("json_path_items", "Internal: the items that a JSON path selects.")
+        .add("jsonb, text -> jsonb[]", mapPaths((context, path, _) -> queryAllOrNone(context, path), true));
+    table
+        .define("json_path_item", "Internal: the only item that a JSON path selects.")
+        .add("jsonb, text -> jsonb", mapPaths((context, path, _) -> findOnlyItem(context, path), true));
+    table
+        .define("json_path_scalar", "Internal: the text of the only item, if that is a scalar.")
+        .add("jsonb, text -> text", mapPaths((context, path, _) -> {
+              String item = findOnlyItem(context, path);
+              return item == null ? null : findScalarText(JsonValue.parseText(item));
+            }, true));
+    table
+        .define("json_scalar_text", "Internal: the text of a JSON scalar.")
+        .addRowFunction("anyjson -> text", row -> findScalarText(row.getJson(0)));
+    table
+        .define("discard_long_text", "Internal: NULL if the text has more characters, other than trailing spaces.")
+        .addRowFunction("text, bigint -> text", row -> {
+              String text = CharMatcher.is(' ').trimTrailingFrom(row.getString(0));
+              return text.codePointCount(0, text.length()) > row.getLong(1) ? null : row.getString(0);
+            });
+  }
+
+  private static @Nullable String findScalarText(JsonValue value) {
+    return value.isObject() || value.isArray() ? null : value.toSqlText();
+  }
+
+  private static @Nullable String findOnlyItem(JsonPathContext context, Path path) {
+    List<String> items = queryAllOrNone(context, path);
+    return items.size() == 1 ? items.getFirst() : null;
+  }
+
+  private static List<String> queryAllOrNone(JsonPathContext context, Path path) {
+    try {
+      return queryItems(context, path, false);
+    } catch (QueryException error) {
+      rethrowUnlessSilent(error, true);
+      return List.of();
+    }
   }
 
   private static KernelFactory mapPaths(PathFunction function, boolean isSilent) {

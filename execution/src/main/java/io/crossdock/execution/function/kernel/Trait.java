@@ -13,6 +13,8 @@ public enum Trait {
   ACCEPTS_NULL,
   /** The kernel converts to the call's type, which the arguments do not determine. */
   CONVERSION,
+  /** The expression compiler catches or changes the errors of the arguments. */
+  HANDLES_ERRORS,
   /** Equal inputs can give different results. */
   VOLATILE,
   /** The overload is not chosen for an integer or NUMERIC in place of a floating-point argument. */

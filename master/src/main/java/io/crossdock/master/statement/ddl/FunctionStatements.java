@@ -40,7 +40,7 @@ public final class FunctionStatements {
           "the body of a function can have at most %d characters".formatted(MAX_BODY_LENGTH));
     }
     Optional<StoredFunction> existing = scope.findFunction(new QualifiedName(schemaName, name));
-    if ((existing.isPresent() && !create.orReplace()) || isBuiltIn(name, scope)) {
+    if (existing.isPresent() ? !create.orReplace() : isBuiltIn(name, scope)) {
       throw new QueryException(
           SqlState.DUPLICATE_FUNCTION, "function \"%s\" already exists".formatted(name));
     }

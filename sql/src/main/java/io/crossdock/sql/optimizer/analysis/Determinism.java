@@ -52,31 +52,6 @@ public final class Determinism {
 
   /** Returns true if an expression of {@code node} itself has a function such as random(). */
   public static boolean hasVolatileCall(PlanNode node) {
-    return switch (node) {
-      case Filter filter -> hasVolatileCall(List.of(filter.predicate()));
-      case Join join -> hasVolatileCall(Expressions.splitConjuncts(join.filter()));
-      case Project project ->
-          hasVolatileCall(project.assignments().stream().map(Assignment::expression).toList());
-      case Expand expand -> expand.projections().stream().anyMatch(Determinism::hasVolatileCall);
-      case Unnest unnest -> hasVolatileCall(unnest.arrays());
-      case TableScan _,
-          ExchangeRead _,
-          Values _,
-          PlanNode.Materialize _,
-          PlanNode.Barrier _,
-          Aggregate _,
-          Limit _,
-          Sort _,
-          TopN _,
-          Window _,
-          UnionAll _,
-          TimeWindow _,
-          TableWrite _ ->
-          false;
-    };
-  }
-
-  private static boolean hasVolatileCall(List<Expression> expressions) {
-    return !expressions.stream().allMatch(FunctionRegistry::isDeterministic);
+    return !node.getExpressions().stream().allMatch(FunctionRegistry::isDeterministic);
   }
 }

@@ -60,7 +60,6 @@ public final class AliasRemover {
     }
     return switch (original.mapInputs(this::rewriteNode)) {
       case Project node -> rewriteProject(node);
-      case Filter node -> new Filter(node.input(), resolveExpression(node.predicate()));
       case Join node ->
           Plans.createJoin(
               node.type(),
@@ -74,11 +73,6 @@ public final class AliasRemover {
               resolveDistinctColumns(node.groupKeys()),
               node.calls().stream().map(this::resolveCall).toList(),
               node.step());
-      case Expand node ->
-          new Expand(
-              node.input(),
-              node.outputs(),
-              node.projections().stream().map(this::resolveExpressions).toList());
       case Sort node -> new Sort(node.input(), resolveSortKeys(node.keys()));
       case TopN node -> new TopN(node.input(), resolveSortKeys(node.keys()), node.count());
       case Window node ->
@@ -87,13 +81,6 @@ public final class AliasRemover {
               resolveDistinctColumns(node.partitionKeys()),
               resolveSortKeys(node.sortKeys()),
               node.calls().stream().map(this::resolveCall).toList());
-      case Unnest node ->
-          new Unnest(
-              node.input(),
-              resolveExpressions(node.arrays()),
-              node.elementColumns(),
-              node.ordinalityColumn(),
-              node.isOuter());
       case TimeWindow node ->
           new TimeWindow(
               node.input(),
@@ -111,7 +98,7 @@ public final class AliasRemover {
                   ? null
                   : PlanNode.ChangeColumns.of(
                       node.changes().listColumns().stream().map(this::resolveColumn).toList()));
-      case PlanNode node -> node;
+      case PlanNode node -> node.mapExpressions(this::resolveExpression);
     };
   }
 

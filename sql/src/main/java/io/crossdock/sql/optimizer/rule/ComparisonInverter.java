@@ -4,6 +4,7 @@ import static io.crossdock.plan.ComparisonOperator.GREATER_OR_EQUAL;
 import static io.crossdock.plan.ComparisonOperator.LESS;
 import static io.crossdock.vector.Intervals.MICROS_PER_DAY;
 
+import io.crossdock.execution.function.kernel.CallSite;
 import com.google.common.math.LongMath;
 import io.crossdock.execution.expression.ConstantFolder;
 import io.crossdock.execution.function.FunctionRegistry;
@@ -47,6 +48,14 @@ final class ComparisonInverter {
     Comparison unwrapped = CastUnwrapper.unwrapComparison(comparison);
     if (!unwrapped.equals(comparison)) {
       return invertComparison(unwrapped);
+    }
+    // This is year(time), whose cast is exact.
+    if (comparison.left() instanceof Expression.Cast(Expression.Call call, DataType type)
+        && type.isInteger()
+        && call.name().equals("date_part")
+        && "year".equals(CallSite.findConstantText(call.arguments().getFirst()))
+        && comparison.right() instanceof Literal(_, ScalarValue.LongValue(long year))) {
+      return invertComparison(new Comparison(comparison.operator(), call, new Literal(DataType.DOUBLE, new ScalarValue.DoubleValue((double) year))));
     }
     if (!(comparison.right() instanceof Literal(_, ScalarValue value))
         || value.isNull()
