@@ -24,8 +24,8 @@ public sealed interface Expression
         Expression.Case,
         Expression.Coalesce,
         Expression.FieldAccess,
- Expression.Lambda,
- Expression.Variable {
+        Expression.Lambda,
+        Expression.Variable {
   DataType type();
 
   /** A constant. */

@@ -72,7 +72,10 @@ public final class Expressions {
     return expression.mapChildren(child -> replaceColumns(child, replacements));
   }
 
-  /** Returns true if {@code expression} or a descendant, also in a lambda, matches {@code predicate}. */
+  /**
+   * Returns true if {@code expression} or a descendant, also in a lambda, matches {@code
+   * predicate}.
+   */
   public static boolean containsMatch(Expression expression, Predicate<Expression> predicate) {
     if (predicate.test(expression)) {
       return true;

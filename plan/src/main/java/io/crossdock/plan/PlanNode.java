@@ -397,10 +397,11 @@ public sealed interface PlanNode {
   /** Returns the expressions of this node that can be more than a column or a literal. */
   default List<Expression> getExpressions() {
     List<Expression> expressions = new ArrayList<>();
-    var _ = mapExpressions(expression -> {
-      expressions.add(expression);
-      return expression;
-    });
+    var _ =
+        mapExpressions(expression -> {
+          expressions.add(expression);
+          return expression;
+        });
     return expressions;
   }
 
@@ -411,17 +412,60 @@ public sealed interface PlanNode {
   default PlanNode mapExpressions(UnaryOperator<Expression> mapper) {
     return switch (this) {
       case TableScan node when node.filter() != null ->
-          new TableScan(node.scanId(), node.source(), node.columns(), mapper.apply(node.filter()), node.outputs(), node.isReplicated());
+          new TableScan(
+              node.scanId(),
+              node.source(),
+              node.columns(),
+              mapper.apply(node.filter()),
+              node.outputs(),
+              node.isReplicated());
       case Join node when node.filter() != null ->
-          new Join(node.type(), node.left(), node.right(), node.keys(), mapper.apply(node.filter()), node.markColumn(), node.outputs(), node.isBroadcast());
+          new Join(
+              node.type(),
+              node.left(),
+              node.right(),
+              node.keys(),
+              mapper.apply(node.filter()),
+              node.markColumn(),
+              node.outputs(),
+              node.isBroadcast());
       case Filter node -> new Filter(node.input(), mapper.apply(node.predicate()));
       case Project node ->
-          new Project(node.input(), node.assignments().stream().map(assignment -> new Assignment(assignment.column(), mapper.apply(assignment.expression()))).toList());
+          new Project(
+              node.input(),
+              node.assignments().stream()
+                  .map(assignment ->
+                      new Assignment(assignment.column(), mapper.apply(assignment.expression())))
+                  .toList());
       case Expand node ->
-          new Expand(node.input(), node.outputs(), node.projections().stream().map(values -> values.stream().map(mapper).toList()).toList());
+          new Expand(
+              node.input(),
+              node.outputs(),
+              node.projections().stream()
+                  .map(values -> values.stream().map(mapper).toList())
+                  .toList());
       case Unnest node ->
-          new Unnest(node.input(), node.arrays().stream().map(mapper).toList(), node.elementColumns(), node.ordinalityColumn(), node.isOuter());
-      case TableScan _, Join _, ExchangeRead _, Values _, Materialize _, Barrier _, Aggregate _, Sort _, TopN _, Limit _, Window _, UnionAll _, TimeWindow _, TableWrite _ -> this;
+          new Unnest(
+              node.input(),
+              node.arrays().stream().map(mapper).toList(),
+              node.elementColumns(),
+              node.ordinalityColumn(),
+              node.isOuter());
+      case TableScan _,
+          Join _,
+          ExchangeRead _,
+          Values _,
+          Materialize _,
+          Barrier _,
+          Aggregate _,
+          Sort _,
+          TopN _,
+          Limit _,
+          Window _,
+          UnionAll _,
+          TimeWindow _,
+          TableWrite _ ->
+          this;
     };
   }
 

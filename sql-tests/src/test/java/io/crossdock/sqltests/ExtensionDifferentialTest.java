@@ -3,22 +3,22 @@ package io.crossdock.sqltests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.DriverManager;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import java.io.IOException;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.sql.Connection;
-import java.util.List;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import java.sql.SQLException;
-import com.google.common.io.Resources;
-import com.google.common.collect.Multisets;
-import java.sql.ResultSet;
-import java.sql.Statement;
 
 /** Compares the SQL that PostgreSQL lacks with DuckDB, in queries and in materialized views. */
 class ExtensionDifferentialTest {
@@ -35,7 +35,9 @@ class ExtensionDifferentialTest {
       """;
 
   private static final List<String> CHANGES =
-      List.of("DELETE FROM t WHERE id % 17 = 0", "INSERT INTO t SELECT id + 5000, k, s, a, d FROM t WHERE id % 19 = 0");
+      List.of(
+          "DELETE FROM t WHERE id % 17 = 0",
+          "INSERT INTO t SELECT id + 5000, k, s, a, d FROM t WHERE id % 19 = 0");
 
   private record Case(String sql, String referenceSql, boolean isView) {}
 
@@ -61,7 +63,8 @@ class ExtensionDifferentialTest {
       executeOnBoth(connection, duckDb, "CREATE TABLE t AS " + ROWS);
       List<Case> views = readCases().stream().filter(Case::isView).toList();
       for (int i = 0; i < views.size(); i++) {
-        Outcome.requireSuccess(connection, "CREATE MATERIALIZED VIEW v%d AS %s".formatted(i, views.get(i).sql()));
+        Outcome.requireSuccess(
+            connection, "CREATE MATERIALIZED VIEW v%d AS %s".formatted(i, views.get(i).sql()));
       }
       Outcome.requireSuccess(connection, "REFRESH MATERIALIZED VIEW v" + (views.size() - 1));
       for (String change : CHANGES) {
@@ -70,7 +73,8 @@ class ExtensionDifferentialTest {
       List<String> differences = new ArrayList<>();
       for (int i = 0; i < views.size(); i++) {
         Outcome.requireSuccess(connection, "REFRESH MATERIALIZED VIEW v" + i);
-        compareRows(Outcome.executeSql(connection, "TABLE v" + i), duckDb, views.get(i), differences);
+        compareRows(
+            Outcome.executeSql(connection, "TABLE v" + i), duckDb, views.get(i), differences);
       }
       assertThat(differences).isEmpty();
     }
@@ -81,7 +85,9 @@ class ExtensionDifferentialTest {
     try (Connection connection = CLUSTER.openConnection()) {
       SqlCluster.useNewSchema(connection);
       Outcome.requireSuccess(connection, "CREATE TABLE t AS " + ROWS);
-      assertThat(Outcome.requireSuccess(connection, "EXPLAIN SELECT id FROM t WHERE year(d) = 2026").getLines(false))
+      assertThat(
+              Outcome.requireSuccess(connection, "EXPLAIN SELECT id FROM t WHERE year(d) = 2026")
+                  .getLines(false))
           .anyMatch(line -> line.contains("d >= '2026-01-01 00:00:00'"));
     }
   }
@@ -96,19 +102,24 @@ class ExtensionDifferentialTest {
         .toList();
   }
 
-  private static void executeOnBoth(Connection connection, Connection duckDb, String sql) throws SQLException {
+  private static void executeOnBoth(Connection connection, Connection duckDb, String sql)
+      throws SQLException {
     Outcome.requireSuccess(connection, sql);
     try (Statement statement = duckDb.createStatement()) {
       statement.execute(sql);
     }
   }
 
-  private static void compareRows(Outcome outcome, Connection duckDb, Case query, List<String> differences) throws SQLException {
+  private static void compareRows(
+      Outcome outcome, Connection duckDb, Case query, List<String> differences)
+      throws SQLException {
     Multiset<String> actual = HashMultiset.create();
     outcome.rows().forEach(row -> actual.add(formatRow(row)));
     Multiset<String> expected = HashMultiset.create();
     try (Statement statement = duckDb.createStatement();
-        ResultSet result = statement.executeQuery("SELECT COLUMNS(*)::varchar FROM (%s)".formatted(query.referenceSql()))) {
+        ResultSet result =
+            statement.executeQuery(
+                "SELECT COLUMNS(*)::varchar FROM (%s)".formatted(query.referenceSql()))) {
       while (result.next()) {
         List<String> row = new ArrayList<>();
         for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
@@ -118,14 +129,22 @@ class ExtensionDifferentialTest {
       }
     }
     if (expected.isEmpty() || !actual.equals(expected)) {
-      differences.add("\n%s: %s\n  only Crossdock: %s\n  only DuckDB: %s".formatted(
-          query.sql(), outcome.describeError(),
-          Iterables.limit(Multisets.difference(actual, expected), 3), Iterables.limit(Multisets.difference(expected, actual), 3)));
+      differences.add(
+          "\n%s: %s\n  only Crossdock: %s\n  only DuckDB: %s"
+              .formatted(
+                  query.sql(), outcome.describeError(),
+                  Iterables.limit(Multisets.difference(actual, expected), 3),
+                      Iterables.limit(Multisets.difference(expected, actual), 3)));
     }
   }
 
   /** Removes the differences between the two text formats of arrays and booleans. */
   private static String formatRow(List<String> values) {
-    return String.join("|", values).replace('[', '{').replace(']', '}').replace(", ", ",").replace("true", "t").replace("false", "f");
+    return String.join("|", values)
+        .replace('[', '{')
+        .replace(']', '}')
+        .replace(", ", ",")
+        .replace("true", "t")
+        .replace("false", "f");
   }
 }

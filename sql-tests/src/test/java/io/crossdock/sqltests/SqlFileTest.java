@@ -30,7 +30,8 @@ class SqlFileTest {
 
   /** The files with SQL that PostgreSQL lacks. */
   private static final List<String> EXTENSION_FILE_NAMES =
-      List.of("analyst_functions.slt", "extended_joins.slt", "extensions.slt", "join_key_ranges.slt");
+      List.of(
+          "analyst_functions.slt", "extended_joins.slt", "extensions.slt", "join_key_ranges.slt");
 
   @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
 

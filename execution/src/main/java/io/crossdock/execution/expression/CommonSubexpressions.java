@@ -71,9 +71,7 @@ record CommonSubexpressions(List<PlanNode.Assignment> shared, List<Expression> o
     return switch (expression) {
       case Expression.And _, Expression.Or _, Expression.Case _, Expression.Coalesce _ ->
           expression.getChildren().stream().limit(1).toList();
-      case Expression.Call call
- when FunctionRegistry.handlesErrors(call.name()) ->
-          List.of();
+      case Expression.Call call when FunctionRegistry.handlesErrors(call.name()) -> List.of();
       default -> expression.getChildren();
     };
   }

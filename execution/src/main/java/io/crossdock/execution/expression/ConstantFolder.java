@@ -33,7 +33,9 @@ public final class ConstantFolder {
    * error is raised only if a row reaches it.
    */
   public static Expression foldConstants(Expression expression, EvaluationContext context) {
-    if (expression instanceof Column || expression instanceof Expression.Literal || expression instanceof Expression.Lambda) {
+    if (expression instanceof Column
+        || expression instanceof Expression.Literal
+        || expression instanceof Expression.Lambda) {
       return expression;
     }
     Expression folded = expression.mapChildren(child -> foldConstants(child, context));

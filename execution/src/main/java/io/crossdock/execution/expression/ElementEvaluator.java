@@ -1,15 +1,19 @@
 package io.crossdock.execution.expression;
 
 import io.crossdock.execution.function.array.LambdaFunctions;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.function.Consumer;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.EvaluationContext;
-/** Transforms or filters the elements of arrays. The lambda sees batches of the elements of many rows. */
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transforms or filters the elements of arrays. The lambda sees batches of the elements of many
+ * rows.
+ */
 final class ElementEvaluator implements Evaluator {
   private final FlatOperand arrayOperand;
   private final LambdaInputs inputs;
@@ -27,10 +31,14 @@ final class ElementEvaluator implements Evaluator {
     if (call.name().equals(LambdaFunctions.FILTER)) {
       RowFilter filter = inputs.compileFilter(context);
       int[] matches = new int[RowBatch.MAX_ROW_COUNT];
-      appender = batch -> appendMatches(batch, matches, filter.selectRows(batch, null, batch.rowCount(), matches));
+      appender =
+          batch ->
+              appendMatches(
+                  batch, matches, filter.selectRows(batch, null, batch.rowCount(), matches));
     } else {
       Evaluator body = inputs.compileValue(context);
-      appender = batch -> result.getElements().appendRange(body.evaluate(batch), 0, batch.rowCount());
+      appender =
+          batch -> result.getElements().appendRange(body.evaluate(batch), 0, batch.rowCount());
     }
     keepsLengths = !call.name().equals(LambdaFunctions.FILTER);
   }
@@ -68,7 +76,11 @@ final class ElementEvaluator implements Evaluator {
   }
 
   private void applyLambda(ArrayVector arrays, int count) {
-    appender.accept(inputs.createBatch(parentRows, count, inputs.selectParameter(0, arrays.getElements(), elementIndexes, count)));
+    appender.accept(
+        inputs.createBatch(
+            parentRows,
+            count,
+            inputs.selectParameter(0, arrays.getElements(), elementIndexes, count)));
   }
 
   private void appendMatches(RowBatch batch, int[] matches, int matchCount) {

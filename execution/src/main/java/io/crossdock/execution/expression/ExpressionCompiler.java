@@ -1,7 +1,7 @@
 package io.crossdock.execution.expression;
 
-import io.crossdock.execution.function.array.LambdaFunctions;
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.array.LambdaFunctions;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.function.comparison.Comparisons;
@@ -126,7 +126,8 @@ public final class ExpressionCompiler {
       case Expression.Call call when call.name().equals(LambdaFunctions.REDUCE) ->
           new ReduceEvaluator(call, this, context);
       case Expression.Call call
-          when call.name().equals(LambdaFunctions.TRANSFORM) || call.name().equals(LambdaFunctions.FILTER) ->
+          when call.name().equals(LambdaFunctions.TRANSFORM)
+              || call.name().equals(LambdaFunctions.FILTER) ->
           new ElementEvaluator(call, this, context);
       case Expression.Lambda _, Expression.Variable _ ->
           throw new IllegalArgumentException(expression + " is outside a higher-order function");

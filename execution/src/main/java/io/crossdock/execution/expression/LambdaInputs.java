@@ -1,18 +1,19 @@
 package io.crossdock.execution.expression;
 
-import io.crossdock.vector.CancellationCheck;
-import io.crossdock.vector.RowSelector;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Arrays;
-import io.crossdock.vector.DataType;
 import io.crossdock.plan.Column;
-import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.RowBatch;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import io.crossdock.plan.Expression;
 import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.vector.CancellationCheck;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Assembles the batches for which the body of one lambda is evaluated. */
 final class LambdaInputs {
   private final Expression body;
@@ -22,11 +23,19 @@ final class LambdaInputs {
   private final int parameterCount;
   private final RowSelector selector;
 
-  LambdaInputs(Expression.Call call, int lambdaIndex, List<DataType> parameterTypes, ExpressionCompiler compiler) {
+  LambdaInputs(
+      Expression.Call call,
+      int lambdaIndex,
+      List<DataType> parameterTypes,
+      ExpressionCompiler compiler) {
     List<Expression> captured = call.arguments().subList(lambdaIndex + 1, call.arguments().size());
-    List<DataType> types = Stream.concat(parameterTypes.stream(), captured.stream().map(Expression::type)).toList();
+    List<DataType> types =
+        Stream.concat(parameterTypes.stream(), captured.stream().map(Expression::type)).toList();
     body = replaceVariables(((Expression.Lambda) call.arguments().get(lambdaIndex)).body());
-    layout = IntStream.range(0, types.size()).mapToObj(index -> new Column(index, "variable", types.get(index))).toList();
+    layout =
+        IntStream.range(0, types.size())
+            .mapToObj(index -> new Column(index, "variable", types.get(index)))
+            .toList();
     captureEvaluators = captured.stream().map(compiler::createEvaluator).toList();
     captures = new ColumnVector[captured.size()];
     parameterCount = parameterTypes.size();
@@ -58,12 +67,15 @@ final class LambdaInputs {
     return selector.selectRows(parameterIndex, values, indexes, count);
   }
 
-  /** Returns {@code parameters}, and then the captured values of the call's rows {@code parentRows}. */
+  /**
+   * Returns {@code parameters}, and then the captured values of the call's rows {@code parentRows}.
+   */
   RowBatch createBatch(int[] parentRows, int count, ColumnVector... parameters) {
     CancellationCheck.throwIfCancelled();
     ColumnVector[] columns = Arrays.copyOf(parameters, layout.size());
     for (int i = 0; i < captures.length; i++) {
-      columns[parameterCount + i] = selector.selectRows(parameterCount + i, captures[i], parentRows, count);
+      columns[parameterCount + i] =
+          selector.selectRows(parameterCount + i, captures[i], parentRows, count);
     }
     return RowBatch.of(count, columns);
   }

@@ -1,16 +1,19 @@
 package io.crossdock.execution.expression;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.crossdock.vector.FlatVector;
-import java.util.Arrays;
-import io.crossdock.vector.ArrayVector;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.plan.Expression;
 import io.crossdock.plan.EvaluationContext;
-/** Folds arrays. Step {@code n} evaluates the lambda for the nth elements of all rows that have one. */
+import io.crossdock.plan.Expression;
+import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.RowBatch;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds arrays. Step {@code n} evaluates the lambda for the nth elements of all rows that have one.
+ */
 final class ReduceEvaluator implements Evaluator {
   private final FlatOperand arrayOperand;
   private final Evaluator initialState;
@@ -63,7 +66,10 @@ final class ReduceEvaluator implements Evaluator {
     return result;
   }
 
-  /** Stores the states of the rows that have only {@code step} elements, and returns the count of the others. */
+  /**
+   * Stores the states of the rows that have only {@code step} elements, and returns the count of
+   * the others.
+   */
   private int finishRows(ArrayVector arrays, ColumnVector states, int activeCount, int step) {
     int remainingCount = 0;
     for (int i = 0; i < activeCount; i++) {

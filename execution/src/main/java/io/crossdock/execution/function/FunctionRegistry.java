@@ -1,20 +1,18 @@
 package io.crossdock.execution.function;
 
-import io.crossdock.execution.function.string.EditDistance;
-import io.crossdock.execution.function.datetime.CalendarUnits;
-import io.crossdock.execution.function.array.LambdaFunctions;
-import io.crossdock.execution.function.array.ElementFunctions;
-import io.crossdock.execution.function.array.MapFunctions;
-import java.util.stream.Collectors;
 import com.google.common.collect.Sets;
 import io.crossdock.execution.function.arithmetic.DecimalArithmetic;
 import io.crossdock.execution.function.arithmetic.FloatingPointArithmetic;
 import io.crossdock.execution.function.arithmetic.IntegerArithmetic;
 import io.crossdock.execution.function.arithmetic.MathFunctions;
 import io.crossdock.execution.function.array.ArrayFunctions;
+import io.crossdock.execution.function.array.ElementFunctions;
+import io.crossdock.execution.function.array.LambdaFunctions;
+import io.crossdock.execution.function.array.MapFunctions;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.cast.ResultConverter;
 import io.crossdock.execution.function.cast.TypeCoercion;
+import io.crossdock.execution.function.datetime.CalendarUnits;
 import io.crossdock.execution.function.datetime.DateTimeArithmetic;
 import io.crossdock.execution.function.datetime.DateTimeFields;
 import io.crossdock.execution.function.datetime.DateTimeFunctions;
@@ -28,6 +26,7 @@ import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.execution.function.regex.RegexFunctions;
+import io.crossdock.execution.function.string.EditDistance;
 import io.crossdock.execution.function.string.LikePattern;
 import io.crossdock.execution.function.string.StringFunctions;
 import io.crossdock.execution.function.string.TextUtilityFunctions;
@@ -42,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * The scalar functions and operators, under PostgreSQL's names. An untyped string literal is a
@@ -297,10 +297,10 @@ public final class FunctionRegistry {
     ElementFunctions.defineFunctions(table);
     MapFunctions.defineFunctions(table);
     LambdaFunctions.defineFunctions(table);
-JsonPathFunctions.defineQueryFunctions(table);
-CalendarUnits.defineFunctions(table);
-RegexFunctions.defineExtractions(table);
-EditDistance.defineFunctions(table);
+    JsonPathFunctions.defineQueryFunctions(table);
+    CalendarUnits.defineFunctions(table);
+    RegexFunctions.defineExtractions(table);
+    EditDistance.defineFunctions(table);
     return table;
   }
 }

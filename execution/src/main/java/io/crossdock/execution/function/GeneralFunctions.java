@@ -7,13 +7,13 @@ import static io.crossdock.execution.function.kernel.Trait.DENSE;
 import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 import static io.crossdock.execution.function.kernel.Trait.VOLATILE;
 
-import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.execution.function.kernel.Kernels;
+import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.StoredNumerics;
@@ -52,13 +52,15 @@ final class GeneralFunctions {
         .add(
             "anyelement -> anyelement",
             _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
-            INFALLIBLE, Trait.HANDLES_ERRORS);
+            INFALLIBLE,
+            Trait.HANDLES_ERRORS);
     table
         .define("is_true_or_error", "Internal: whether the condition is true or has a data error.")
         .add(
             "boolean -> boolean",
             _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
-            ACCEPTS_NULL, Trait.HANDLES_ERRORS);
+            ACCEPTS_NULL,
+            Trait.HANDLES_ERRORS);
     table
         .define("catch_data_error", "Internal: the argument's error message.")
         .add(
@@ -66,7 +68,10 @@ final class GeneralFunctions {
             _ ->
                 (_, _, _) -> {
                   throw new IllegalStateException(
-                      "ExpressionCompiler must evaluate catch_data_error"); }, ACCEPTS_NULL, Trait.HANDLES_ERRORS);
+                      "ExpressionCompiler must evaluate catch_data_error");
+                },
+            ACCEPTS_NULL,
+            Trait.HANDLES_ERRORS);
     table
         .define("raise_data_error", "Internal: true for NULL, otherwise 22000.")
         .add("text -> boolean", _ -> GeneralFunctions::raiseDataError, ACCEPTS_NULL);

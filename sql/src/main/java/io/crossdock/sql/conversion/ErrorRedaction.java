@@ -6,7 +6,6 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
 import java.util.List;
-import java.util.Objects;
 
 /** Keeps the values of a view's hidden rows out of the errors of the view's own expressions. */
 final class ErrorRedaction {
@@ -14,7 +13,8 @@ final class ErrorRedaction {
 
   /** Includes the select list, because a join can compute it before the view's conditions. */
   static PlanNode redactPlan(PlanNode view) {
-    return view.mapInputs(ErrorRedaction::redactPlan).mapExpressions(ErrorRedaction::redactExpression);
+    return view.mapInputs(ErrorRedaction::redactPlan)
+        .mapExpressions(ErrorRedaction::redactExpression);
   }
 
   /**

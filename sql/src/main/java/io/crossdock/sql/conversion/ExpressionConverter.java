@@ -1,6 +1,5 @@
 package io.crossdock.sql.conversion;
 
-import io.crossdock.sql.syntax.HigherOrderFunction;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -14,6 +13,7 @@ import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.decorrelation.PlanSize;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.HigherOrderFunction;
 import io.crossdock.sql.syntax.SetReturningFunctions;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.sql.validation.AlgebraNodes;
@@ -293,8 +293,11 @@ final class ExpressionConverter {
           throw QueryException.createUnsupported("(row).* other than as a select item");
       case DEFAULT -> convertLeaf(form);
       case ALL_OUTPUTS ->
-          throw new QueryException(SqlState.SYNTAX_ERROR, "ALL must be the only item of a query's GROUP BY or ORDER BY");
-      case TRY -> convertTry(coercions.resolveUntyped(withoutMultiplier().convertExpression(operands.getFirst())));
+          throw new QueryException(
+              SqlState.SYNTAX_ERROR, "ALL must be the only item of a query's GROUP BY or ORDER BY");
+      case TRY ->
+          convertTry(
+              coercions.resolveUntyped(withoutMultiplier().convertExpression(operands.getFirst())));
       case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, COLLATE, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);
     };
@@ -446,7 +449,10 @@ final class ExpressionConverter {
     if (function != null) {
       int valueCount = Math.min(function.getValueCount(), operands.size());
       return new LambdaConverter(context, withoutMultiplier(), name)
-          .convertCall(function, convertExpressions(operands.subList(0, valueCount)), operands.subList(valueCount, operands.size()));
+          .convertCall(
+              function,
+              convertExpressions(operands.subList(0, valueCount)),
+              operands.subList(valueCount, operands.size()));
     }
     List<Expression> arguments =
         (Coercions.TEXT_OUTPUT_FUNCTIONS.contains(name) ? withPreservedScales() : this)
@@ -464,10 +470,15 @@ final class ExpressionConverter {
         () -> convertExpression(operands.getLast()));
   }
 
-  /** The second argument is the part whose errors are raised. Only a cast has a kernel without exceptions. */
+  /**
+   * The second argument is the part whose errors are raised. Only a cast has a kernel without
+   * exceptions.
+   */
   private static Expression convertTry(Expression value) {
     Expression operand =
-        value instanceof Expression.Cast cast && !FunctionRegistry.canFail(cast.operand()) ? cast.operand() : Literal.ofBoolean(true);
+        value instanceof Expression.Cast cast && !FunctionRegistry.canFail(cast.operand())
+            ? cast.operand()
+            : Literal.ofBoolean(true);
     return new Expression.Call(FunctionRegistry.TRY_CAST, List.of(value, operand), value.type());
   }
 
@@ -556,7 +567,8 @@ final class ExpressionConverter {
     if (fieldCount != field.fieldCount()) {
       throw new QueryException(
           SqlState.INVALID_COLUMN_REFERENCE,
-          "unnest has %d columns available but %d columns specified".formatted(fieldCount, field.fieldCount()));
+          "unnest has %d columns available but %d columns specified"
+              .formatted(fieldCount, field.fieldCount()));
     }
     return coercions.modifiers.recordField(new Expression.FieldAccess(row, field.index()));
   }

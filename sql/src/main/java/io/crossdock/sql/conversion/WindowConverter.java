@@ -1,20 +1,19 @@
 package io.crossdock.sql.conversion;
 
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.ComparisonOperator;
-import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.AggregateSignature;
 import io.crossdock.execution.function.ResolvedFunction;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.window.WindowFunctions;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.plan.WindowCall.BoundKind;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.decorrelation.Repeatability;
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.validation.AlgebraNodes;
 import io.crossdock.vector.DataType;
@@ -31,6 +30,7 @@ import org.apache.calcite.rel.logical.LogicalValues;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexSubQuery;
+import org.jspecify.annotations.Nullable;
 
 /** Adds a window function to the plan over which it is evaluated. */
 final class WindowConverter {
@@ -119,9 +119,14 @@ final class WindowConverter {
                   frame.exclusion());
     }
     if (function.isDistinct()) {
-      Column occurrence = numberOccurrences(arguments, filterColumn, partitionKeys, sortKeys, frame);
-      Expression isFirst = new Expression.Comparison(ComparisonOperator.EQUAL, occurrence, Expression.Literal.ofLong(DataType.BIGINT, 1));
-      filterColumn = builder.computeColumn(filterColumn == null ? isFirst : new Expression.And(List.of(filterColumn, isFirst)));
+      Column occurrence =
+          numberOccurrences(arguments, filterColumn, partitionKeys, sortKeys, frame);
+      Expression isFirst =
+          new Expression.Comparison(
+              ComparisonOperator.EQUAL, occurrence, Expression.Literal.ofLong(DataType.BIGINT, 1));
+      filterColumn =
+          builder.computeColumn(
+              filterColumn == null ? isFirst : new Expression.And(List.of(filterColumn, isFirst)));
       if (frame.mode() == WindowCall.FrameMode.ROWS) {
         // Among peers, the occurrence that counts must precede the others.
         sortKeys = Plans.concatenate(sortKeys, List.of(new SortKey(occurrence, true, false)));
@@ -140,17 +145,30 @@ final class WindowConverter {
    * starts with the partition contains a value exactly if it contains its first occurrence.
    */
   private Column numberOccurrences(
-      List<Expression> arguments, @Nullable Column filter, List<Column> partitionKeys, List<SortKey> sortKeys, WindowCall.Frame frame) {
-    if (frame.start().kind() != BoundKind.UNBOUNDED_PRECEDING || frame.exclusion() != WindowCall.Exclusion.NO_OTHERS) {
-      throw QueryException.createUnsupported("DISTINCT in a window whose frame has EXCLUDE or does not start at UNBOUNDED PRECEDING");
+      List<Expression> arguments,
+      @Nullable Column filter,
+      List<Column> partitionKeys,
+      List<SortKey> sortKeys,
+      WindowCall.Frame frame) {
+    if (frame.start().kind() != BoundKind.UNBOUNDED_PRECEDING
+        || frame.exclusion() != WindowCall.Exclusion.NO_OTHERS) {
+      throw QueryException.createUnsupported(
+          "DISTINCT in a window whose frame has EXCLUDE or does not start at UNBOUNDED PRECEDING");
     }
     List<Column> keys =
-        Stream.of(partitionKeys.stream(), arguments.stream().filter(Column.class::isInstance).map(Column.class::cast), Stream.ofNullable(filter))
+        Stream.of(
+                partitionKeys.stream(),
+                arguments.stream().filter(Column.class::isInstance).map(Column.class::cast),
+                Stream.ofNullable(filter))
             .flatMap(columns -> columns)
             .distinct()
             .toList();
     Column occurrence = context.createColumn("occurrence", DataType.BIGINT);
-    builder.addWindowCall(keys, sortKeys, new WindowCall(occurrence, "row_number", List.of(), null, false, LogicalNodes.DEFAULT_FRAME));
+    builder.addWindowCall(
+        keys,
+        sortKeys,
+        new WindowCall(
+            occurrence, "row_number", List.of(), null, false, LogicalNodes.DEFAULT_FRAME));
     return occurrence;
   }
 

@@ -67,7 +67,7 @@ final class ExpressionParser {
     this.cursor = cursor;
     typeParser = new TypeParser(cursor);
     functionParser = new FunctionParser(cursor);
- lambdaParser = new LambdaParser(cursor);
+    lambdaParser = new LambdaParser(cursor);
   }
 
   /** Returns the highest parameter number since the last call. */

@@ -62,7 +62,7 @@ final class FromParser {
   private static final int MAX_JOIN_WORD_COUNT = 3;
 
   private final QueryGrammar cursor;
- private final PivotParser pivotParser;
+  private final PivotParser pivotParser;
   private final List<QualifiedName> referencedNames = new ArrayList<>();
   private final WithItemSorter withItemSorter = new WithItemSorter();
   private int anonymousItemCount;
@@ -71,7 +71,7 @@ final class FromParser {
 
   FromParser(QueryGrammar cursor) {
     this.cursor = cursor;
- pivotParser = new PivotParser(cursor);
+    pivotParser = new PivotParser(cursor);
   }
 
   SqlNode parseFromList() throws ParseException {
@@ -289,7 +289,9 @@ final class FromParser {
       if (clauseCount > ConstructCall.MAX_DEPTH) {
         throw ConstructCall.createDepthError();
       }
-      item = applyAlias(pivotParser.parseClause(item), parseAlias(createAnonymousName()), isLateral(item));
+      item =
+          applyAlias(
+              pivotParser.parseClause(item), parseAlias(createAnonymousName()), isLateral(item));
     }
     if (cursor.isAt("match_recognize", "(")) {
       throw QueryException.createUnsupported("MATCH_RECOGNIZE");
@@ -519,7 +521,10 @@ final class FromParser {
     return applyAlias(Queries.createSelect(items, null), alias, true);
   }
 
-  /** Returns the query of {@code columnCount} columns: the fields of the rows of {@code unnest}, and the ordinality. */
+  /**
+   * Returns the query of {@code columnCount} columns: the fields of the rows of {@code unnest}, and
+   * the ordinality.
+   */
   private SqlNode selectFields(SqlNode unnest, int columnCount, boolean hasOrdinality) {
     int fieldCount = columnCount - (hasOrdinality ? 1 : 0);
     List<SqlNode> elementItems = new ArrayList<>(List.of(addAlias(unnest, "element")));
@@ -531,7 +536,8 @@ final class FromParser {
       elementItems.add(addAlias(createCall(Form.ORDINALITY), "ordinality"));
       items.add(createIdentifier("ordinality"));
     }
-    return Queries.createSelect(items, addAlias(Queries.createSelect(elementItems, null), createAnonymousName()));
+    return Queries.createSelect(
+        items, addAlias(Queries.createSelect(elementItems, null), createAnonymousName()));
   }
 
   /** Parses the column definitions of {@code json_to_record} or {@code json_to_recordset}. */
@@ -584,7 +590,9 @@ final class FromParser {
   private boolean isAtAlias() {
     return cursor.isAt("as")
         || (cursor.peekToken().isIdentifier()
-            && !cursor.isAtQualify() && !pivotParser.isAtClause() && !cursor.isAt("match_recognize", "(")
+            && !cursor.isAtQualify()
+            && !pivotParser.isAtClause()
+            && !cursor.isAt("match_recognize", "(")
             && peekJoinWords().isEmpty());
   }
 

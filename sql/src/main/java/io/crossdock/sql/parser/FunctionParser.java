@@ -107,8 +107,9 @@ final class FunctionParser {
           case "substring" -> parseSubstring();
           case "overlay" -> parseOverlay();
           case "trim" -> parseTrim();
-          case "json_value", "json_query", "json_exists" -> new JsonQueryParser(cursor).parseFunction(name);
- case "make_interval" -> parseMakeInterval();
+          case "json_value", "json_query", "json_exists" ->
+              new JsonQueryParser(cursor).parseFunction(name);
+          case "make_interval" -> parseMakeInterval();
           case "coalesce" -> createCall(Form.COALESCE, cursor.parseList(this::parseExpression));
           case "try_cast" -> {
             SqlNode value = parseExpression();
@@ -234,7 +235,9 @@ final class FunctionParser {
 
     boolean hasStar = !isDistinct && cursor.acceptTokens("*");
     List<SqlNode> arguments =
-        hasStar || cursor.isAt(")") ? new ArrayList<>() : cursor.expressionParser.lambdaParser.parseArguments(name);
+        hasStar || cursor.isAt(")")
+            ? new ArrayList<>()
+            : cursor.expressionParser.lambdaParser.parseArguments(name);
     arguments = argumentMapper.apply(arguments);
     List<SqlNode> sortItems = parseSortItems();
     boolean ignoresNulls = parseNullTreatment();
@@ -280,7 +283,8 @@ final class FunctionParser {
               : createCall(
                   new Construct.WindowSpecification(cursor.parseIdentifier(), 0, List.of(), null)));
       return createCall(
-          new Construct.WindowFunction(name, arguments.size(), isDistinct, filter != null, ignoresNulls),
+          new Construct.WindowFunction(
+              name, arguments.size(), isDistinct, filter != null, ignoresNulls),
           operands);
     } else if (ignoresNulls) {
       throw TokenCursor.createSyntaxError("IGNORE NULLS requires an OVER clause");

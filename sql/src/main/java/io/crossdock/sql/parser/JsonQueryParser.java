@@ -4,27 +4,30 @@ import static io.crossdock.sql.syntax.SyntaxNodes.addAlias;
 import static io.crossdock.sql.syntax.SyntaxNodes.createCall;
 import static io.crossdock.sql.syntax.SyntaxNodes.createFunction;
 import static io.crossdock.sql.syntax.SyntaxNodes.createIdentifier;
-import io.crossdock.vector.DataType;
-import io.crossdock.sql.syntax.Queries;
-import org.apache.calcite.sql.fun.SqlStdOperatorTable;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.crossdock.sql.syntax.Construct;
-import org.apache.calcite.sql.JoinConditionType;
-import org.apache.calcite.sql.parser.SqlParserPos;
-import io.crossdock.vector.TypeKind;
-import java.util.List;
-import io.crossdock.vector.text.JsonValue;
-import com.google.common.base.Ascii;
-import io.crossdock.vector.QueryException;
-import org.jspecify.annotations.Nullable;
-import org.apache.calcite.sql.SqlNode;
-import io.crossdock.vector.SqlState;
-import io.crossdock.sql.syntax.TypeName;
-import io.crossdock.sql.syntax.SyntaxNodes;
-import org.apache.calcite.sql.JoinType;
 
-/** Parses JSON_TABLE, JSON_VALUE, JSON_QUERY and JSON_EXISTS, with their default handling of errors. */
+import com.google.common.base.Ascii;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.syntax.TypeName;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.JsonValue;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses JSON_TABLE, JSON_VALUE, JSON_QUERY and JSON_EXISTS, with their default handling of errors.
+ */
 final class JsonQueryParser {
   private static final String ITEM_COLUMN = "*ITEM*";
   private static final String ORDINALITY_COLUMN = "*ORDINALITY*";
@@ -46,7 +49,8 @@ final class JsonQueryParser {
   SqlNode parseFunction(String name) throws ParseException {
     SqlNode document = parseDocument();
     SqlNode path = cursor.expressionParser.parseExpression();
-    TypeName type = cursor.acceptTokens("returning") ? cursor.expressionParser.typeParser.parseType() : null;
+    TypeName type =
+        cursor.acceptTokens("returning") ? cursor.expressionParser.typeParser.parseType() : null;
     refuseOptions(name);
     SqlNode value =
         switch (name) {
@@ -65,7 +69,11 @@ final class JsonQueryParser {
     parseLevel(parseDocument());
     refuseOptions("json_table");
     cursor.expectTokens(")");
-    return Queries.createSelect(tableColumns.entrySet().stream().map(column -> addAlias(column.getValue(), column.getKey())).toList(), tableInput);
+    return Queries.createSelect(
+        tableColumns.entrySet().stream()
+            .map(column -> addAlias(column.getValue(), column.getKey()))
+            .toList(),
+        tableInput);
   }
 
   private SqlNode parseDocument() throws ParseException {
@@ -77,31 +85,45 @@ final class JsonQueryParser {
 
   /** Parses a path and its COLUMNS. */
   private void parseLevel(SqlNode parent) throws ParseException {
-    SqlNode items = createFunction("unnest", createFunction("json_path_items", parent, parsePath()));
+    SqlNode items =
+        createFunction("unnest", createFunction("json_path_items", parent, parsePath()));
     if (cursor.acceptTokens("as")) {
       cursor.parseIdentifier();
     }
     cursor.refuseTokens("passing");
     String alias = "*JSON LEVEL " + ++levelCount + "*";
     int levelNumber = levelCount;
-    SqlNode level = Queries.createSelect(List.of(addAlias(items, ITEM_COLUMN), addAlias(createCall(Construct.Form.ORDINALITY), ORDINALITY_COLUMN)), null);
+    SqlNode level =
+        Queries.createSelect(
+            List.of(
+                addAlias(items, ITEM_COLUMN),
+                addAlias(createCall(Construct.Form.ORDINALITY), ORDINALITY_COLUMN)),
+            null);
     tableInput =
         tableInput == null
             ? addAlias(level, alias)
-            : FromParser.createJoin(tableInput, false, JoinType.LEFT,
+            : FromParser.createJoin(
+                tableInput,
+                false,
+                JoinType.LEFT,
                 addAlias(SqlStdOperatorTable.LATERAL.createCall(SqlParserPos.ZERO, level), alias),
-                JoinConditionType.ON, SyntaxNodes.createConstant(Construct.ConstantKind.BOOLEAN, "true"));
+                JoinConditionType.ON,
+                SyntaxNodes.createConstant(Construct.ConstantKind.BOOLEAN, "true"));
     cursor.expectTokens("columns", "(");
     cursor.enterNesting();
     do {
       if (levelCount > levelNumber) {
-        throw QueryException.createUnsupported("a column or another NESTED path after a NESTED path of JSON_TABLE");
-      } else if (cursor.acceptTokens("nested", "path") || (cursor.peekToken().getNext().category == SqlToken.Category.STRING && cursor.acceptTokens("nested"))) {
+        throw QueryException.createUnsupported(
+            "a column or another NESTED path after a NESTED path of JSON_TABLE");
+      } else if (cursor.acceptTokens("nested", "path")
+          || (cursor.peekToken().getNext().category == SqlToken.Category.STRING
+              && cursor.acceptTokens("nested"))) {
         parseLevel(createIdentifier(alias, ITEM_COLUMN));
       } else {
         String name = cursor.parseIdentifier();
         if (tableColumns.put(name, parseColumn(name, alias)) != null) {
-          throw new QueryException(SqlState.DUPLICATE_ALIAS, "duplicate JSON_TABLE column name: " + name);
+          throw new QueryException(
+              SqlState.DUPLICATE_ALIAS, "duplicate JSON_TABLE column name: " + name);
         }
       }
     } while (cursor.acceptTokens(","));
@@ -111,15 +133,24 @@ final class JsonQueryParser {
 
   private SqlNode parseColumn(String name, String levelAlias) throws ParseException {
     if (cursor.acceptTokens("for", "ordinality")) {
-      return TextParser.parseMacro("$1::integer", _ -> createIdentifier(levelAlias, ORDINALITY_COLUMN));
+      return TextParser.parseMacro(
+          "$1::integer", _ -> createIdentifier(levelAlias, ORDINALITY_COLUMN));
     }
     TypeName type = cursor.expressionParser.typeParser.parseType();
     boolean isJson = cursor.acceptTokens("format", "json") || type.type().isJson();
     boolean testsExistence = cursor.acceptTokens("exists");
-    SqlNode path = cursor.acceptTokens("path") ? parsePath() : SyntaxNodes.createConstant(Construct.ConstantKind.STRING, "$." + JsonValue.quoteString(name));
+    SqlNode path =
+        cursor.acceptTokens("path")
+            ? parsePath()
+            : SyntaxNodes.createConstant(
+                Construct.ConstantKind.STRING, "$." + JsonValue.quoteString(name));
     refuseOptions("json_table");
     SqlNode item = createIdentifier(levelAlias, ITEM_COLUMN);
-    return convertValue(testsExistence ? createExistenceTest(item, path) : createFunction(isJson ? "json_path_item" : "json_path_scalar", item, path), type);
+    return convertValue(
+        testsExistence
+            ? createExistenceTest(item, path)
+            : createFunction(isJson ? "json_path_item" : "json_path_scalar", item, path),
+        type);
   }
 
   private SqlNode parsePath() throws ParseException {
@@ -127,19 +158,26 @@ final class JsonQueryParser {
   }
 
   private static SqlNode createExistenceTest(SqlNode document, SqlNode path) {
-    return createCall(new Construct.Operator(">"), createFunction("cardinality", createFunction("json_path_items", document, path)),
+    return createCall(
+        new Construct.Operator(">"),
+        createFunction("cardinality", createFunction("json_path_items", document, path)),
         SyntaxNodes.createConstant(Construct.ConstantKind.NUMBER, "0"));
   }
 
   /** A cast would truncate a text that is too long, where the standard requires NULL. */
   private static SqlNode convertValue(SqlNode value, TypeName type) {
     if (type.type().isNested()) {
-      throw QueryException.createUnsupported("a result of type %s in a SQL/JSON function".formatted(type.type()));
+      throw QueryException.createUnsupported(
+          "a result of type %s in a SQL/JSON function".formatted(type.type()));
     }
     return type.type().kind() == TypeKind.TEXT && type.hasModifier()
         ? SyntaxNodes.createCast(
-            createFunction("discard_long_text", TextParser.parseMacro("$1::text", _ -> value),
-                SyntaxNodes.createConstant(Construct.ConstantKind.NUMBER, Integer.toString(type.modifier()))), type)
+            createFunction(
+                "discard_long_text",
+                TextParser.parseMacro("$1::text", _ -> value),
+                SyntaxNodes.createConstant(
+                    Construct.ConstantKind.NUMBER, Integer.toString(type.modifier()))),
+            type)
         : createCall(new Construct.TryCast(type), value);
   }
 
@@ -149,7 +187,9 @@ final class JsonQueryParser {
     cursor.acceptTokens("null", "on", "error");
     if (!cursor.isAt(",") && !cursor.isAt(")") && !cursor.isAtEnd()) {
       throw QueryException.createUnsupported(
-          "the option %s of %s".formatted(Ascii.toUpperCase(cursor.peekToken().image), Ascii.toUpperCase(functionName)));
+          "the option %s of %s"
+              .formatted(
+                  Ascii.toUpperCase(cursor.peekToken().image), Ascii.toUpperCase(functionName)));
     }
   }
 }

@@ -45,7 +45,9 @@ final class Keywords {
           entry(",", COMMA));
 
   private static final Set<String> CLAUSE_ENDS =
-      Set.of("; ) having window qualify order limit offset fetch union intersect except with asc desc nulls".split(" "));
+      Set.of(
+          "; ) having window qualify order limit offset fetch union intersect except with asc desc nulls"
+              .split(" "));
 
   private Keywords() {}
 
@@ -64,7 +66,8 @@ final class Keywords {
     return switch (token.category) {
       case END -> EOF;
       case QUOTED_IDENTIFIER -> IDENTIFIER;
-      case RESERVED_WORD, PUNCTUATION -> isAllOutputs(previous, token) ? OTHER : RESERVED_KINDS.getOrDefault(token.image, OTHER);
+      case RESERVED_WORD, PUNCTUATION ->
+          isAllOutputs(previous, token) ? OTHER : RESERVED_KINDS.getOrDefault(token.image, OTHER);
       case STRING, NUMBER, PARAMETER, OPERATOR -> OTHER;
       case WORD ->
           switch (token.image) {
@@ -85,6 +88,7 @@ final class Keywords {
   static boolean isAllOutputs(SqlToken previous, SqlToken token) {
     return previous.matches("by")
         && token.matches("all")
-        && (token.getNext().category == SqlToken.Category.END || CLAUSE_ENDS.contains(token.getNext().getKeyword()));
+        && (token.getNext().category == SqlToken.Category.END
+            || CLAUSE_ENDS.contains(token.getNext().getKeyword()));
   }
 }

@@ -1,15 +1,16 @@
 package io.crossdock.sql.parser;
 
-import io.crossdock.sql.syntax.HigherOrderFunction;
 import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.HigherOrderFunction;
+import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
-import org.apache.calcite.sql.SqlNode;
+import java.util.List;
 import java.util.Set;
-import io.crossdock.sql.syntax.SyntaxNodes;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
 /** Parses the lambdas of higher-order functions. Elsewhere, {@code x -> y} is the JSON operator. */
 final class LambdaParser {
   private final QueryGrammar cursor;
@@ -22,10 +23,16 @@ final class LambdaParser {
   }
 
   List<SqlNode> parseArguments(String functionName) throws ParseException {
-    int valueCount = HigherOrderFunction.findByName(functionName).map(HigherOrderFunction::getValueCount).orElse(Integer.MAX_VALUE);
+    int valueCount =
+        HigherOrderFunction.findByName(functionName)
+            .map(HigherOrderFunction::getValueCount)
+            .orElse(Integer.MAX_VALUE);
     List<SqlNode> arguments = new ArrayList<>();
     do {
-      arguments.add(arguments.size() >= valueCount && isAtLambda() ? parseLambda() : cursor.expressionParser.parseExpression());
+      arguments.add(
+          arguments.size() >= valueCount && isAtLambda()
+              ? parseLambda()
+              : cursor.expressionParser.parseExpression());
     } while (cursor.acceptTokens(","));
     return arguments;
   }
@@ -35,7 +42,9 @@ final class LambdaParser {
     for (int depth = scopes.size() - 1; depth >= 0; depth--) {
       int index = scopes.get(depth).indexOf(names.getFirst());
       if (index >= 0) {
-        SqlNode value = SyntaxNodes.createCall(new Construct.LambdaParameter(new Construct.LambdaId(0, depth), index));
+        SqlNode value =
+            SyntaxNodes.createCall(
+                new Construct.LambdaParameter(new Construct.LambdaId(0, depth), index));
         for (String fieldName : names.subList(1, names.size())) {
           value = SyntaxNodes.createCall(new Construct.Field(fieldName), value);
         }
@@ -53,9 +62,13 @@ final class LambdaParser {
   }
 
   private SqlNode parseLambda() throws ParseException {
-    List<String> names = cursor.isAt("(") ? cursor.parseParenthesizedList(cursor::parseIdentifier) : List.of(cursor.parseIdentifier());
+    List<String> names =
+        cursor.isAt("(")
+            ? cursor.parseParenthesizedList(cursor::parseIdentifier)
+            : List.of(cursor.parseIdentifier());
     if (Set.copyOf(names).size() < names.size()) {
-      throw new QueryException(SqlState.DUPLICATE_COLUMN, "the lambda parameters %s are not unique".formatted(names));
+      throw new QueryException(
+          SqlState.DUPLICATE_COLUMN, "the lambda parameters %s are not unique".formatted(names));
     }
     cursor.expectTokens("->");
     Construct lambda = new Construct.Lambda(new Construct.LambdaId(0, scopes.size()), names.size());

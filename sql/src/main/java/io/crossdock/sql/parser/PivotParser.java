@@ -5,30 +5,30 @@ import static io.crossdock.sql.syntax.SyntaxNodes.createCall;
 import static io.crossdock.sql.syntax.SyntaxNodes.createConstant;
 import static io.crossdock.sql.syntax.SyntaxNodes.createIdentifier;
 
-import java.util.stream.IntStream;
-import io.crossdock.sql.syntax.Queries;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.Map;
-import org.apache.calcite.sql.SqlIdentifier;
 import io.crossdock.sql.syntax.Construct;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.parser.SqlParserPos;
-import io.crossdock.sql.syntax.ConstructCall;
-import java.util.function.Function;
-import java.util.List;
-import java.util.stream.Stream;
-import io.crossdock.vector.QueryException;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
-import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlNode;
-import io.crossdock.vector.SqlState;
-import java.util.Set;
-import org.apache.calcite.sql.SqlSelect;
-import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.Construct.ConstantKind;
 import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.jspecify.annotations.Nullable;
 
 /** Parses PIVOT into filtered aggregates, and UNPIVOT into an unnest of the groups of columns. */
 final class PivotParser {
@@ -53,7 +53,9 @@ final class PivotParser {
       return false;
     }
     SqlToken opening = cursor.peekToken().getNext();
-    for (SqlToken token = opening; opening.closingToken != null && !token.equals(opening.closingToken); token = token.getNext()) {
+    for (SqlToken token = opening;
+        opening.closingToken != null && !token.equals(opening.closingToken);
+        token = token.getNext()) {
       if (token.matches("for")) {
         return true;
       }
@@ -70,7 +72,10 @@ final class PivotParser {
 
   private SqlNode parsePivot(SqlNode input) throws ParseException {
     cursor.expectTokens("(");
-    List<Measure> measures = cursor.parseList(() -> new Measure(refuseRepetition(cursor.expressionParser.parseExpression()), parseOptionalAlias()));
+    List<Measure> measures =
+        cursor.parseList(() ->
+            new Measure(
+                refuseRepetition(cursor.expressionParser.parseExpression()), parseOptionalAlias()));
     if (measures.stream().filter(measure -> measure.alias() == null).count() > 1) {
       throw TokenCursor.createSyntaxError("each of several aggregates of PIVOT requires an alias");
     }
@@ -85,17 +90,27 @@ final class PivotParser {
       items.addAll(cursor.parseList(cursor::SimpleIdentifier));
     } else {
       Set<List<String>> usedNames = new LinkedHashSet<>();
-      Stream.concat(keys.stream(), measures.stream().map(Measure::value)).forEach(value -> collectColumnNames(value, input, usedNames));
+      Stream.concat(keys.stream(), measures.stream().map(Measure::value))
+          .forEach(value -> collectColumnNames(value, input, usedNames));
       items.add(createStar(List.copyOf(usedNames)));
     }
     for (Choice choice : choices) {
       SqlNode condition =
-          createCall(Form.AND, IntStream.range(0, keys.size()).mapToObj(i -> createCall(Form.NOT_DISTINCT, keys.get(i), choice.values().get(i))).toList());
+          createCall(
+              Form.AND,
+              IntStream.range(0, keys.size())
+                  .mapToObj(i -> createCall(Form.NOT_DISTINCT, keys.get(i), choice.values().get(i)))
+                  .toList());
       for (Measure measure : measures) {
-        if (!SyntaxNodes.containsConstruct(measure.value(), Construct.Aggregate.class::isInstance)) {
-          throw new QueryException(SqlState.GROUPING_ERROR, "each value of PIVOT must have an aggregate function");
+        if (!SyntaxNodes.containsConstruct(
+            measure.value(), Construct.Aggregate.class::isInstance)) {
+          throw new QueryException(
+              SqlState.GROUPING_ERROR, "each value of PIVOT must have an aggregate function");
         }
-        items.add(addAlias(filterAggregates(measure.value(), condition), choice.name() + (measure.alias() == null ? "" : "_" + measure.alias())));
+        items.add(
+            addAlias(
+                filterAggregates(measure.value(), condition),
+                choice.name() + (measure.alias() == null ? "" : "_" + measure.alias())));
       }
     }
     SqlSelect select = Queries.createSelect(items, input);
@@ -106,10 +121,15 @@ final class PivotParser {
   /** In {@code a.b}, the column is {@code a} unless that can name a FROM item. */
   private static void collectColumnNames(SqlNode node, SqlNode input, Set<List<String>> names) {
     if (node instanceof SqlIdentifier identifier) {
-      boolean isQualified = !identifier.isSimple() && (input instanceof SqlJoin || SyntaxNodes.getAlias(input).equals(identifier.names.getFirst()));
+      boolean isQualified =
+          !identifier.isSimple()
+              && (input instanceof SqlJoin
+                  || SyntaxNodes.getAlias(input).equals(identifier.names.getFirst()));
       names.add(identifier.names.subList(0, isQualified ? 2 : 1));
     } else {
-      ((SqlCall) node).getOperandList().forEach(operand -> collectColumnNames(operand, input, names));
+      ((SqlCall) node)
+          .getOperandList()
+          .forEach(operand -> collectColumnNames(operand, input, names));
     }
   }
 
@@ -122,9 +142,16 @@ final class PivotParser {
       operands.replaceAll(operand -> filterAggregates(operand, condition));
       return createCall(call.getConstruct(), operands);
     }
-    operands.add(aggregate.hasFilter() ? createCall(Form.AND, condition, operands.removeLast()) : condition);
+    operands.add(
+        aggregate.hasFilter() ? createCall(Form.AND, condition, operands.removeLast()) : condition);
     return createCall(
-        new Construct.Aggregate(aggregate.name(), aggregate.argumentCount(), aggregate.isDistinct(), aggregate.sortOrders(), aggregate.isWithinGroup(), true),
+        new Construct.Aggregate(
+            aggregate.name(),
+            aggregate.argumentCount(),
+            aggregate.isDistinct(),
+            aggregate.sortOrders(),
+            aggregate.isWithinGroup(),
+            true),
         operands);
   }
 
@@ -132,7 +159,8 @@ final class PivotParser {
     boolean includesNulls = cursor.acceptTokens("include", "nulls");
     cursor.acceptTokens("exclude", "nulls");
     cursor.expectTokens("(");
-    List<String> valueNames = cursor.isAt("(") ? cursor.parseColumnNames() : List.of(cursor.parseIdentifier());
+    List<String> valueNames =
+        cursor.isAt("(") ? cursor.parseColumnNames() : List.of(cursor.parseIdentifier());
     cursor.expectTokens("for");
     String labelName = cursor.parseIdentifier();
     List<Choice> choices = parseChoices(valueNames.size());
@@ -140,27 +168,49 @@ final class PivotParser {
     for (Choice choice : choices) {
       for (SqlNode value : choice.values()) {
         if (!(value instanceof SqlIdentifier column && column.isSimple())) {
-          throw TokenCursor.createSyntaxError("the IN list of UNPIVOT must have unqualified column names");
+          throw TokenCursor.createSyntaxError(
+              "the IN list of UNPIVOT must have unqualified column names");
         }
         excludedNames.add(column.names);
       }
     }
-    SqlNode indexes = SyntaxNodes.createFunction("unnest", createCall(Form.ARRAY, IntStream.range(0, choices.size()).mapToObj(PivotParser::createNumber).toList()));
-    SqlNode repeatedRows = Queries.createSelect(List.of(SqlIdentifier.star(SqlParserPos.ZERO), addAlias(indexes, INDEX_COLUMN)), input);
+    SqlNode indexes =
+        SyntaxNodes.createFunction(
+            "unnest",
+            createCall(
+                Form.ARRAY,
+                IntStream.range(0, choices.size()).mapToObj(PivotParser::createNumber).toList()));
+    SqlNode repeatedRows =
+        Queries.createSelect(
+            List.of(SqlIdentifier.star(SqlParserPos.ZERO), addAlias(indexes, INDEX_COLUMN)), input);
     List<SqlNode> items = new ArrayList<>(List.of(createStar(excludedNames)));
-    items.add(addAlias(selectByIndex(choices, choice -> createConstant(ConstantKind.STRING, choice.name())), labelName));
+    items.add(
+        addAlias(
+            selectByIndex(choices, choice -> createConstant(ConstantKind.STRING, choice.name())),
+            labelName));
     for (String name : valueNames) {
-      items.add(addAlias(selectByIndex(choices, choice -> choice.values().get(valueNames.indexOf(name))), name));
+      items.add(
+          addAlias(
+              selectByIndex(choices, choice -> choice.values().get(valueNames.indexOf(name))),
+              name));
     }
     SqlSelect select = Queries.createSelect(items, addAlias(repeatedRows, "*UNPIVOT*"));
     if (!includesNulls) {
-      select.setWhere(selectByIndex(choices, choice -> createCall(Form.OR, choice.values().stream()
-          .map(value -> createCall(Form.NOT, createCall(Form.IS_NULL, value))).toList())));
+      select.setWhere(
+          selectByIndex(
+              choices,
+              choice ->
+                  createCall(
+                      Form.OR,
+                      choice.values().stream()
+                          .map(value -> createCall(Form.NOT, createCall(Form.IS_NULL, value)))
+                          .toList())));
     }
     return select;
   }
 
-  private static SqlNode selectByIndex(List<Choice> choices, Function<Choice, SqlNode> valueFactory) {
+  private static SqlNode selectByIndex(
+      List<Choice> choices, Function<Choice, SqlNode> valueFactory) {
     List<SqlNode> operands = new ArrayList<>(List.of(createIdentifier(INDEX_COLUMN)));
     for (int i = 0; i < choices.size(); i++) {
       operands.add(createNumber(i));
@@ -178,25 +228,38 @@ final class PivotParser {
     return cursor.parseParenthesizedList(() -> {
       List<SqlNode> values = parseTuple();
       if (values.size() != valueCount) {
-        throw TokenCursor.createSyntaxError("each item of the IN list must have %d values, not %d".formatted(valueCount, values.size()));
+        throw TokenCursor.createSyntaxError(
+            "each item of the IN list must have %d values, not %d"
+                .formatted(valueCount, values.size()));
       }
       String alias = parseOptionalAlias();
-      return new Choice(values, alias != null ? alias : values.stream().map(PivotParser::formatName).collect(Collectors.joining("_")));
+      return new Choice(
+          values,
+          alias != null
+              ? alias
+              : values.stream().map(PivotParser::formatName).collect(Collectors.joining("_")));
     });
   }
 
   private static String formatName(SqlNode value) {
     if (value instanceof SqlIdentifier column) {
       return column.names.getLast();
-    } else if (SyntaxNodes.findConstruct(value) instanceof Construct.Constant constant && !constant.text().isEmpty()) {
+    } else if (SyntaxNodes.findConstruct(value) instanceof Construct.Constant constant
+        && !constant.text().isEmpty()) {
       return constant.text();
     }
-    throw TokenCursor.createSyntaxError("NULL, an empty string or an expression in the IN list requires an alias");
+    throw TokenCursor.createSyntaxError(
+        "NULL, an empty string or an expression in the IN list requires an alias");
   }
 
   private List<SqlNode> parseTuple() throws ParseException {
-    TokenCursor.ElementParser<SqlNode> parser = () -> refuseRepetition(cursor.expressionParser.parseAbove(ExpressionParser.Precedence.PREDICATE));
-    return cursor.isAt("(") ? cursor.parseParenthesizedList(parser) : List.of(parser.parseElement());
+    TokenCursor.ElementParser<SqlNode> parser =
+        () ->
+            refuseRepetition(
+                cursor.expressionParser.parseAbove(ExpressionParser.Precedence.PREDICATE));
+    return cursor.isAt("(")
+        ? cursor.parseParenthesizedList(parser)
+        : List.of(parser.parseElement());
   }
 
   /** Each column of the result has its own copy of {@code value}. */
@@ -211,7 +274,9 @@ final class PivotParser {
     if (!cursor.acceptTokens("as") && !cursor.peekToken().isIdentifier()) {
       return null;
     }
-    return cursor.peekToken().category == SqlToken.Category.STRING ? cursor.parseString() : cursor.parseLabel();
+    return cursor.peekToken().category == SqlToken.Category.STRING
+        ? cursor.parseString()
+        : cursor.parseLabel();
   }
 
   private static SqlNode createStar(List<List<String>> excludedNames) {

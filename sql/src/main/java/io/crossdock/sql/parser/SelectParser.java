@@ -1,16 +1,16 @@
 package io.crossdock.sql.parser;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.crossdock.vector.SqlState;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Form;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -71,10 +71,13 @@ final class SelectParser {
 
   private SqlNode parseStarModifiers(SqlIdentifier star) throws ParseException {
     List<List<String>> excludedNames =
-        acceptModifier("exclude") || acceptModifier("except") ? parseModifierItems(this::parseColumnReference) : List.of();
+        acceptModifier("exclude") || acceptModifier("except")
+            ? parseModifierItems(this::parseColumnReference)
+            : List.of();
     Map<String, SqlNode> replacements =
         acceptModifier("replace")
-            ? collectByColumn(parseModifierItems(() -> {
+            ? collectByColumn(
+                parseModifierItems(() -> {
                   SqlNode value = parseExpression();
                   cursor.expectTokens("as");
                   return Map.entry(cursor.parseLabel(), value);
@@ -82,7 +85,8 @@ final class SelectParser {
             : Map.of();
     Map<String, String> newNames =
         acceptModifier("rename")
-            ? collectByColumn(parseModifierItems(() -> {
+            ? collectByColumn(
+                parseModifierItems(() -> {
                   String name = cursor.parseIdentifier();
                   cursor.expectTokens("as");
                   return Map.entry(name, cursor.parseLabel());
@@ -91,7 +95,11 @@ final class SelectParser {
     return excludedNames.isEmpty() && replacements.isEmpty() && newNames.isEmpty()
         ? star
         : SyntaxNodes.createCall(
-            new Construct.ModifiedStar(star.names.subList(0, star.names.size() - 1), excludedNames, List.copyOf(replacements.keySet()), newNames),
+            new Construct.ModifiedStar(
+                star.names.subList(0, star.names.size() - 1),
+                excludedNames,
+                List.copyOf(replacements.keySet()),
+                newNames),
             List.copyOf(replacements.values()));
   }
 
@@ -100,8 +108,11 @@ final class SelectParser {
     return (next.matches("(") || next.isIdentifier()) && cursor.acceptTokens(keyword);
   }
 
-  private <T> List<T> parseModifierItems(TokenCursor.ElementParser<T> parser) throws ParseException {
-    return cursor.isAt("(") ? cursor.parseParenthesizedList(parser) : List.of(parser.parseElement());
+  private <T> List<T> parseModifierItems(TokenCursor.ElementParser<T> parser)
+      throws ParseException {
+    return cursor.isAt("(")
+        ? cursor.parseParenthesizedList(parser)
+        : List.of(parser.parseElement());
   }
 
   private List<String> parseColumnReference() throws ParseException {
@@ -116,7 +127,9 @@ final class SelectParser {
     Map<String, T> values = new LinkedHashMap<>();
     for (Map.Entry<String, T> entry : entries) {
       if (values.put(entry.getKey(), entry.getValue()) != null) {
-        throw new QueryException(SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once".formatted(entry.getKey()));
+        throw new QueryException(
+            SqlState.DUPLICATE_COLUMN,
+            "column \"%s\" specified more than once".formatted(entry.getKey()));
       }
     }
     return values;

@@ -1,11 +1,11 @@
 package io.crossdock.sql.parser;
 
-import io.crossdock.sql.syntax.SyntaxNodes;
-import java.util.List;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -19,15 +19,15 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 final class SetOperationChain {
   private static final int MAX_OPERAND_COUNT = 10_000;
 
- /** Each such operator nests its left input in a subquery. */
- private static final int MAX_BY_NAME_COUNT = 64;
+  /** Each such operator nests its left input in a subquery. */
+  private static final int MAX_BY_NAME_COUNT = 64;
 
   /** Applies the last UNION or EXCEPT to its right operand. */
   private UnaryOperator<SqlNode> pendingOperation = UnaryOperator.identity();
 
   private SqlNode rightOperand;
   private int operandCount = 1;
- private int byNameCount;
+  private int byNameCount;
 
   SetOperationChain(SqlNode firstOperand) {
     rightOperand = firstOperand;
@@ -37,7 +37,9 @@ final class SetOperationChain {
     if (isByName && operator.getKind() != SqlKind.UNION) {
       throw QueryException.createUnsupported(operator.getKind() + " BY NAME");
     } else if (isByName && ++byNameCount > MAX_BY_NAME_COUNT) {
-      throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "chain has more than " + MAX_BY_NAME_COUNT + " operators UNION BY NAME");
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "chain has more than " + MAX_BY_NAME_COUNT + " operators UNION BY NAME");
     }
     if (++operandCount > MAX_OPERAND_COUNT) {
       throw new QueryException(
@@ -49,7 +51,10 @@ final class SetOperationChain {
     } else {
       SqlNode left = buildTree();
       pendingOperation =
-          right -> isByName ? createUnionByName(operator, left, right) : operator.createCall(SqlParserPos.ZERO, left, right);
+          right ->
+              isByName
+                  ? createUnionByName(operator, left, right)
+                  : operator.createCall(SqlParserPos.ZERO, left, right);
       rightOperand = operand;
     }
   }

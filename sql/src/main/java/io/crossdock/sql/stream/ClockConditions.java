@@ -16,7 +16,6 @@ import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

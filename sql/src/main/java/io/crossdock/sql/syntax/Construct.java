@@ -1,11 +1,11 @@
 package io.crossdock.sql.syntax;
 
-import java.util.Map;
-import org.apache.calcite.sql.SqlNode;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.QualifiedName;
 import java.util.List;
+import java.util.Map;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.jspecify.annotations.Nullable;
 
@@ -161,7 +161,8 @@ public sealed interface Construct {
       implements Construct {}
 
   /** Operands: the arguments, the filter, then a {@link WindowSpecification}. */
-  record WindowFunction(String name, int argumentCount, boolean isDistinct, boolean hasFilter, boolean ignoresNulls)
+  record WindowFunction(
+      String name, int argumentCount, boolean isDistinct, boolean hasFilter, boolean ignoresNulls)
       implements Construct {}
 
   /** A window frame without its offsets. */
@@ -191,11 +192,16 @@ public sealed interface Construct {
    *
    * @param qualifier the names before the star
    */
-  record ModifiedStar(List<String> qualifier, List<List<String>> excludedNames, List<String> replacedNames, Map<String, String> newNames) implements Construct {}
+  record ModifiedStar(
+      List<String> qualifier,
+      List<List<String>> excludedNames,
+      List<String> replacedNames,
+      Map<String, String> newNames)
+      implements Construct {}
 
   /**
-   * The select item of an input of UNION BY NAME: the columns of {@code left} and then the others of
-   * {@code right}, with NULL for those that the input lacks.
+   * The select item of an input of UNION BY NAME: the columns of {@code left} and then the others
+   * of {@code right}, with NULL for those that the input lacks.
    */
   record UnionColumns(SqlNode left, SqlNode right) implements Construct {}
 

@@ -2,8 +2,9 @@ package io.crossdock.sql.syntax;
 
 import com.google.common.base.Ascii;
 import java.util.HashMap;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
+
 /** The functions that take lambdas, with Trino's names and meanings. */
 public enum HigherOrderFunction {
   TRANSFORM(1),
@@ -23,7 +24,16 @@ public enum HigherOrderFunction {
     for (HigherOrderFunction function : values()) {
       FUNCTIONS_BY_NAME.put(Ascii.toLowerCase(function.name()), function);
     }
-    FUNCTIONS_BY_NAME.putAll(Map.of("list_transform", TRANSFORM, "list_filter", FILTER, "aggregate", REDUCE, "forall", ALL_MATCH));
+    FUNCTIONS_BY_NAME.putAll(
+        Map.of(
+            "list_transform",
+            TRANSFORM,
+            "list_filter",
+            FILTER,
+            "aggregate",
+            REDUCE,
+            "forall",
+            ALL_MATCH));
   }
 
   private final int valueCount;

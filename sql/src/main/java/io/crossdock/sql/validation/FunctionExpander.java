@@ -1,14 +1,14 @@
 package io.crossdock.sql.validation;
 
-import io.crossdock.sql.parser.ExtensionMacros;
-import io.crossdock.sql.syntax.SetReturningFunctions;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.RelationResolver;
+import io.crossdock.sql.parser.ExtensionMacros;
 import io.crossdock.sql.parser.TextParser;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.SetReturningFunctions;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -51,7 +51,8 @@ final class FunctionExpander {
     QualifiedName name =
         switch (construct) {
           case Construct.QualifiedFunction function -> function.name();
-          case Construct.Function function when FunctionRegistry.canBeUserFunction(function.name()) ->
+          case Construct.Function function
+              when FunctionRegistry.canBeUserFunction(function.name()) ->
               new QualifiedName(schemaName, function.name());
           default -> null;
         };
@@ -98,8 +99,10 @@ final class FunctionExpander {
     if (construct == Construct.Form.QUERY
         || construct.isVolatile()
         || construct instanceof Construct.WindowFunction
-        || (construct instanceof Construct.Function(String name) && SetReturningFunctions.hasFunction(name))
-        || (construct instanceof Construct.Aggregate && SyntaxNodes.containsConstruct(call, Construct.LambdaParameter.class::isInstance))) {
+        || (construct instanceof Construct.Function(String name)
+            && SetReturningFunctions.hasFunction(name))
+        || (construct instanceof Construct.Aggregate
+            && SyntaxNodes.containsConstruct(call, Construct.LambdaParameter.class::isInstance))) {
       throw QueryException.createUnsupported(
           "a subquery, an aggregate of a parameter, or a window, volatile or set-returning function in a lambda");
     }

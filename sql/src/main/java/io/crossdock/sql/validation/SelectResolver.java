@@ -1,7 +1,5 @@
 package io.crossdock.sql.validation;
 
-import java.util.HashSet;
-import org.apache.calcite.sql.SqlKind;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
@@ -17,6 +15,7 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
@@ -184,12 +184,14 @@ final class SelectResolver {
         addOutput(
             i < names.size() ? names.get(i) : columns.get(i).name(), columns.get(i).expression());
       }
-    } else if (item instanceof ConstructCall call && call.getConstruct() instanceof Construct.ModifiedStar star) {
+    } else if (item instanceof ConstructCall call
+        && call.getConstruct() instanceof Construct.ModifiedStar star) {
       outputs.addAll(
           SelectShorthands.modifyColumns(
               star.qualifier().isEmpty()
                   ? getAllColumns()
-                  : nameResolver.expandStar(new SqlIdentifier(star.qualifier(), SqlParserPos.ZERO).plusStar()),
+                  : nameResolver.expandStar(
+                      new SqlIdentifier(star.qualifier(), SqlParserPos.ZERO).plusStar()),
               star,
               call.getOperandList(),
               nameResolver));
@@ -220,7 +222,9 @@ final class SelectResolver {
     }
   }
 
-  /** Returns the earlier select item with the alias {@code name}, which its reader computes again. */
+  /**
+   * Returns the earlier select item with the alias {@code name}, which its reader computes again.
+   */
   private @Nullable SqlNode findReusableOutput(String name) {
     SqlNode output = outputAliases.contains(name) ? findOutput(name) : null;
     if (output != null) {
@@ -478,7 +482,8 @@ final class SelectResolver {
             new Construct.WindowSpecification(null, keys.size(), sortOrders, null),
             operands.stream().map(this::finishValue).toList());
     SqlNode rowNumber =
-        SyntaxNodes.createCall(new Construct.WindowFunction("row_number", 0, false, false, false), window);
+        SyntaxNodes.createCall(
+            new Construct.WindowFunction("row_number", 0, false, false, false), window);
     return SyntaxNodes.createCall(
         new Construct.Operator("="),
         rowNumber,

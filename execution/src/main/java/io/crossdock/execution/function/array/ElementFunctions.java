@@ -1,17 +1,18 @@
 package io.crossdock.execution.function.array;
 
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.ValueOrder;
-import io.crossdock.vector.SqlState;
-import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.ArrayVector;
 import io.crossdock.execution.function.definition.FunctionTable;
-import io.crossdock.vector.RowVector;
-import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.execution.function.kernel.Kernel;
+import io.crossdock.execution.function.kernel.Trait;
+import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowVector;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.ValueOrder;
 import java.util.stream.IntStream;
+
 /** The array functions of Trino and Spark. An inner array is one element. */
 public final class ElementFunctions {
   private ElementFunctions() {}
@@ -20,13 +21,22 @@ public final class ElementFunctions {
     String signature = "anyarray -> anyarray";
     table
         .define("array_sort", "The elements in ascending order, with NULL last.")
-        .add(signature, _ -> ElementIndexes.createKernel(ElementIndexes::sortByValue), Trait.INFALLIBLE);
+        .add(
+            signature,
+            _ -> ElementIndexes.createKernel(ElementIndexes::sortByValue),
+            Trait.INFALLIBLE);
     table
         .define("array_distinct", "The first occurrence of each element, NULL included.")
-        .add(signature, _ -> ElementIndexes.createKernel(ElementIndexes::removeDuplicates), Trait.INFALLIBLE);
+        .add(
+            signature,
+            _ -> ElementIndexes.createKernel(ElementIndexes::removeDuplicates),
+            Trait.INFALLIBLE);
     table
         .define("array_reverse", "The elements in reverse order.")
-        .add(signature, _ -> ElementIndexes.createKernel((indexes, _) -> indexes.reverseOrder()), Trait.INFALLIBLE);
+        .add(
+            signature,
+            _ -> ElementIndexes.createKernel((indexes, _) -> indexes.reverseOrder()),
+            Trait.INFALLIBLE);
     table
         .define("array_min", "The least element other than NULL.")
         .add("anyarray -> anyelement", _ -> createExtremeKernel(-1), Trait.INFALLIBLE);
@@ -34,14 +44,19 @@ public final class ElementFunctions {
         .define("array_max", "The greatest element other than NULL.")
         .add("anyarray -> anyelement", _ -> createExtremeKernel(1), Trait.INFALLIBLE);
     table
-        .define("zip", "Rows of the elements at equal indexes of the arrays. Shorter arrays are padded with NULL.")
+        .define(
+            "zip",
+            "Rows of the elements at equal indexes of the arrays. Shorter arrays are padded with NULL.")
         .add(
             "any, any... -> anyarray",
             (types, _) ->
-                DataType.ofArray(DataType.ofRow(
-                    IntStream.range(0, types.size())
-                        .mapToObj(i -> new DataType.Field("f" + (i + 1), getElementType("zip", types.get(i))))
-                        .toList())),
+                DataType.ofArray(
+                    DataType.ofRow(
+                        IntStream.range(0, types.size())
+                            .mapToObj(i ->
+                                new DataType.Field(
+                                    "f" + (i + 1), getElementType("zip", types.get(i))))
+                            .toList())),
             _ -> ElementFunctions::zipArrays,
             Trait.INFALLIBLE);
   }
@@ -49,7 +64,9 @@ public final class ElementFunctions {
   /** Throws 42883 unless {@code type}, of an argument of {@code functionName}, is an array type. */
   public static DataType getElementType(String functionName, DataType type) {
     if (type.kind() != TypeKind.ARRAY) {
-      throw new QueryException(SqlState.UNDEFINED_FUNCTION, "function %s requires an array, not type %s".formatted(functionName, type));
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function %s requires an array, not type %s".formatted(functionName, type));
     }
     return type.getElementType();
   }
@@ -84,9 +101,15 @@ public final class ElementFunctions {
       FlatVector elements = arrays.getElements();
       for (int row = 0; row < rowCount; row++) {
         int extremeIndex = -1;
-        for (int index = arrays.getStarts()[row], end = index + arrays.getLengths()[row]; index < end; index++) {
+        for (int index = arrays.getStarts()[row], end = index + arrays.getLengths()[row];
+            index < end;
+            index++) {
           if (!elements.isNull(index)
-              && (extremeIndex < 0 || sign * Integer.signum(ValueOrder.compareRows(elements, index, elements, extremeIndex)) > 0)) {
+              && (extremeIndex < 0
+                  || sign
+                          * Integer.signum(
+                              ValueOrder.compareRows(elements, index, elements, extremeIndex))
+                      > 0)) {
             extremeIndex = index;
           }
         }

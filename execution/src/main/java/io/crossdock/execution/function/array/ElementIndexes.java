@@ -1,15 +1,15 @@
 package io.crossdock.execution.function.array;
 
-import io.crossdock.vector.ValueOrder;
 import com.google.common.primitives.Ints;
-import io.crossdock.vector.FlatVector;
-import java.util.Arrays;
-import io.crossdock.vector.ArrayVector;
-import io.crossdock.vector.LongVector;
 import io.crossdock.execution.function.kernel.Kernel;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.memory.HeapGuard;
+import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.memory.HeapGuard;
+import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
 
 /** The indexes of the input elements that the results of one batch consist of. */
@@ -106,8 +106,10 @@ final class ElementIndexes {
 
   private static IntBinaryOperator createOrder(FlatVector values) {
     return switch (values) {
-      case IntVector ints when !ints.mayHaveNulls() -> (i, j) -> Integer.compare(ints.getValues()[i], ints.getValues()[j]);
-      case LongVector longs when !longs.mayHaveNulls() -> (i, j) -> Long.compare(longs.getValues()[i], longs.getValues()[j]);
+      case IntVector ints when !ints.mayHaveNulls() ->
+          (i, j) -> Integer.compare(ints.getValues()[i], ints.getValues()[j]);
+      case LongVector longs when !longs.mayHaveNulls() ->
+          (i, j) -> Long.compare(longs.getValues()[i], longs.getValues()[j]);
       default -> (i, j) -> ValueOrder.compareRows(values, i, values, j);
     };
   }

@@ -1,9 +1,10 @@
 package io.crossdock.execution.function.array;
 
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Trait;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+
 /**
  * The three higher-order functions to which the planner reduces all others. The arguments after the
  * lambda are the values that it captures. The expression compiler evaluates the calls.
@@ -29,7 +30,8 @@ public final class LambdaFunctions {
         .add(
             "any, any... -> any",
             (_, _) -> {
-              throw new QueryException(SqlState.UNDEFINED_FUNCTION, "SQL cannot call this internal function");
+              throw new QueryException(
+                  SqlState.UNDEFINED_FUNCTION, "SQL cannot call this internal function");
             },
             _ -> {
               throw new IllegalStateException("ExpressionCompiler must evaluate a lambda");

@@ -2,24 +2,24 @@ package io.crossdock.execution.function.datetime;
 
 import static io.crossdock.vector.Intervals.MICROS_PER_DAY;
 
+import io.crossdock.execution.function.definition.FunctionTable;
+import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.execution.function.kernel.Interval;
+import io.crossdock.execution.function.kernel.KernelFactory;
 import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.execution.function.kernel.LastValueCache;
-import java.time.Instant;
-import io.crossdock.vector.text.DateTimeUnit;
-import io.crossdock.execution.function.kernel.Arguments;
-import io.crossdock.vector.TypeKind;
-import java.util.List;
-import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.vector.QueryException;
-import io.crossdock.execution.function.kernel.KernelFactory;
 import io.crossdock.vector.SqlState;
-import java.time.ZoneOffset;
-import io.crossdock.execution.function.kernel.Interval;
-import java.time.ZoneId;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.DateTimeUnit;
+import java.time.Instant;
 import java.time.LocalDateTime;
-import java.util.function.ToLongBiFunction;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.function.ToLongBiFunction;
 
 /** Trino's {@code date_add} and {@code date_diff}. Days and longer units follow the local time. */
 public final class CalendarUnits {
@@ -29,13 +29,18 @@ public final class CalendarUnits {
 
   public static void defineFunctions(FunctionTable table) {
     FunctionTable.Definition difference =
-        table.define("date_diff", "The number of whole units, from `'microsecond'` to `'year'`, from the first time to the second.");
+        table.define(
+            "date_diff",
+            "The number of whole units, from `'microsecond'` to `'year'`, from the first time to the second.");
     for (String type : List.of("date", "timestamp", "timestamptz")) {
-      difference.add("text, %s, %s -> bigint".formatted(type, type), mapUnits(CalendarUnits::countUnits));
+      difference.add(
+          "text, %s, %s -> bigint".formatted(type, type), mapUnits(CalendarUnits::countUnits));
     }
-    FunctionTable.Definition addition = table.define("date_add", "Adds a number of units, as in `date_add('month', 3, day)`.");
+    FunctionTable.Definition addition =
+        table.define("date_add", "Adds a number of units, as in `date_add('month', 3, day)`.");
     for (String type : List.of("date", "timestamp", "timestamptz")) {
-      addition.add("text, bigint, %s -> %s".formatted(type, type), mapUnits(CalendarUnits::addUnits));
+      addition.add(
+          "text, bigint, %s -> %s".formatted(type, type), mapUnits(CalendarUnits::addUnits));
     }
   }
 
@@ -43,7 +48,10 @@ public final class CalendarUnits {
     return site -> {
       LastValueCache<String, Interval> units = new LastValueCache<>(CalendarUnits::parseUnit);
       String constantName = CallSite.findConstantText(site.arguments().getFirst());
-      return Kernels.mapToInteger(row -> function.applyAsLong(row, units.getValue(constantName != null ? constantName : row.getString(0)))).createKernel(site);
+      return Kernels.mapToInteger(row ->
+              function.applyAsLong(
+                  row, units.getValue(constantName != null ? constantName : row.getString(0))))
+          .createKernel(site);
     };
   }
 
@@ -59,7 +67,8 @@ public final class CalendarUnits {
       case SECOND -> new Interval(0, 0, 1_000_000);
       case MILLISECOND -> new Interval(0, 0, 1_000);
       case MICROSECOND -> new Interval(0, 0, 1);
-      case null, default -> throw Kernels.createInvalidArgument("unit \"%s\" not recognized".formatted(name));
+      case null, default ->
+          throw Kernels.createInvalidArgument("unit \"%s\" not recognized".formatted(name));
     };
   }
 
@@ -70,7 +79,11 @@ public final class CalendarUnits {
     }
     try {
       int calendarCount = unit.micros() == 0 ? Math.toIntExact(row.getLong(1)) : 0;
-      Interval shift = new Interval(Math.multiplyExact(unit.months(), calendarCount), Math.multiplyExact(unit.days(), calendarCount), Math.multiplyExact(unit.micros(), row.getLong(1)));
+      Interval shift =
+          new Interval(
+              Math.multiplyExact(unit.months(), calendarCount),
+              Math.multiplyExact(unit.days(), calendarCount),
+              Math.multiplyExact(unit.micros(), row.getLong(1)));
       long time = DateTimeArithmetic.addInterval(readMicros(row, 2), shift, getZone(row));
       return kind == TypeKind.DATE ? time / MICROS_PER_DAY : time;
     } catch (ArithmeticException _) {
@@ -101,12 +114,18 @@ public final class CalendarUnits {
   private static long countMonths(long start, long end) {
     LocalDateTime first = EPOCH.plus(start, ChronoUnit.MICROS);
     LocalDateTime last = EPOCH.plus(end, ChronoUnit.MICROS);
-    long monthCount = 12L * (last.getYear() - first.getYear()) + last.getMonthValue() - first.getMonthValue();
+    long monthCount =
+        12L * (last.getYear() - first.getYear()) + last.getMonthValue() - first.getMonthValue();
     return first.plusMonths(monthCount).isAfter(last) ? monthCount - 1 : monthCount;
   }
 
   private static long toLocalMicros(long micros, ZoneId zone) {
-    return Math.addExact(micros, 1_000_000L * zone.getRules().getOffset(Instant.ofEpochSecond(Math.floorDiv(micros, 1_000_000))).getTotalSeconds());
+    return Math.addExact(
+        micros,
+        1_000_000L
+            * zone.getRules()
+                .getOffset(Instant.ofEpochSecond(Math.floorDiv(micros, 1_000_000)))
+                .getTotalSeconds());
   }
 
   private static ZoneId getZone(Arguments row) {
@@ -114,7 +133,9 @@ public final class CalendarUnits {
   }
 
   private static long readMicros(Arguments row, int index) {
-    return row.getSite().getType(index).kind() == TypeKind.DATE ? Math.multiplyExact(row.getLong(index), MICROS_PER_DAY) : row.getLong(index);
+    return row.getSite().getType(index).kind() == TypeKind.DATE
+        ? Math.multiplyExact(row.getLong(index), MICROS_PER_DAY)
+        : row.getLong(index);
   }
 
   private static QueryException createRangeError() {

@@ -63,31 +63,46 @@ public final class JsonPathFunctions {
             PARAMETERS + "jsonb",
             mapPaths(
                 (context, path, isSilent) ->
-                    queryItems(context, path, isSilent).stream().findFirst().orElse(null), false));
+                    queryItems(context, path, isSilent).stream().findFirst().orElse(null),
+                false));
   }
 
   /** The parts of JSON_TABLE and JSON_VALUE. An error of the path gives no item. */
   public static void defineQueryFunctions(FunctionTable table) {
     table
         .define("json_path_items", "Internal: the items that a JSON path selects.")
-        .add("jsonb, text -> jsonb[]", mapPaths((context, path, _) -> queryAllOrNone(context, path), true));
+        .add(
+            "jsonb, text -> jsonb[]",
+            mapPaths((context, path, _) -> queryAllOrNone(context, path), true));
     table
         .define("json_path_item", "Internal: the only item that a JSON path selects.")
-        .add("jsonb, text -> jsonb", mapPaths((context, path, _) -> findOnlyItem(context, path), true));
+        .add(
+            "jsonb, text -> jsonb",
+            mapPaths((context, path, _) -> findOnlyItem(context, path), true));
     table
         .define("json_path_scalar", "Internal: the text of the only item, if that is a scalar.")
-        .add("jsonb, text -> text", mapPaths((context, path, _) -> {
-              String item = findOnlyItem(context, path);
-              return item == null ? null : findScalarText(JsonValue.parseText(item));
-            }, true));
+        .add(
+            "jsonb, text -> text",
+            mapPaths(
+                (context, path, _) -> {
+                  String item = findOnlyItem(context, path);
+                  return item == null ? null : findScalarText(JsonValue.parseText(item));
+                },
+                true));
     table
         .define("json_scalar_text", "Internal: the text of a JSON scalar.")
         .addRowFunction("anyjson -> text", row -> findScalarText(row.getJson(0)));
     table
-        .define("discard_long_text", "Internal: NULL if the text has more characters, other than trailing spaces.")
-        .addRowFunction("text, bigint -> text", row -> {
+        .define(
+            "discard_long_text",
+            "Internal: NULL if the text has more characters, other than trailing spaces.")
+        .addRowFunction(
+            "text, bigint -> text",
+            row -> {
               String text = CharMatcher.is(' ').trimTrailingFrom(row.getString(0));
-              return text.codePointCount(0, text.length()) > row.getLong(1) ? null : row.getString(0);
+              return text.codePointCount(0, text.length()) > row.getLong(1)
+                  ? null
+                  : row.getString(0);
             });
   }
 

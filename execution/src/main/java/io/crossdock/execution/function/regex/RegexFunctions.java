@@ -184,21 +184,33 @@ public final class RegexFunctions {
   /** Trino's functions, which return the whole match unless a group is given. */
   public static void defineExtractions(FunctionTable table) {
     table
-        .define("regexp_extract", "The first match of a regular expression, or its given group; NULL if there is none.")
-        .add("text, text, bigint? -> text", mapMatches(_ -> "", (row, matcher, text) -> matcher.find(0) ? getRequestedGroup(row, matcher, text) : null));
+        .define(
+            "regexp_extract",
+            "The first match of a regular expression, or its given group; NULL if there is none.")
+        .add(
+            "text, text, bigint? -> text",
+            mapMatches(
+                _ -> "",
+                (row, matcher, text) ->
+                    matcher.find(0) ? getRequestedGroup(row, matcher, text) : null));
     table
         .define("regexp_extract_all", "Like `regexp_extract`, for all matches.")
-        .add("text, text, bigint? -> text[]", mapMatches(_ -> "", (row, matcher, text) -> {
-              List<@Nullable String> groups = new ArrayList<>();
-              for (boolean found = matcher.find(0); found; found = findNext(matcher, text)) {
-                HeapGuard.checkCollectionSize(groups.size());
-                groups.add(getRequestedGroup(row, matcher, text));
-              }
-              return groups;
-            }));
+        .add(
+            "text, text, bigint? -> text[]",
+            mapMatches(
+                _ -> "",
+                (row, matcher, text) -> {
+                  List<@Nullable String> groups = new ArrayList<>();
+                  for (boolean found = matcher.find(0); found; found = findNext(matcher, text)) {
+                    HeapGuard.checkCollectionSize(groups.size());
+                    groups.add(getRequestedGroup(row, matcher, text));
+                  }
+                  return groups;
+                }));
   }
 
-  private static @Nullable String getRequestedGroup(Arguments row, RegexMatcher matcher, String text) {
+  private static @Nullable String getRequestedGroup(
+      Arguments row, RegexMatcher matcher, String text) {
     long group = row.getLong(2, 0);
     if (group < 0 || group > matcher.getGroupCount()) {
       throw Kernels.createInvalidArgument("the regular expression has no group " + group);
@@ -206,7 +218,8 @@ public final class RegexFunctions {
     return getGroup(matcher, text, (int) group);
   }
 
-  private static KernelFactory mapMatches(Function<Arguments, String> options, MatchFunction function) {
+  private static KernelFactory mapMatches(
+      Function<Arguments, String> options, MatchFunction function) {
     return mapMatches(RegexFunctions::readPattern, options, function);
   }
 

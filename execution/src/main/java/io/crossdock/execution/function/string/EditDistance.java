@@ -1,12 +1,13 @@
 package io.crossdock.execution.function.string;
 
-import java.util.Arrays;
-import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.execution.function.definition.FunctionTable;
-import io.crossdock.vector.SqlState;
 import io.crossdock.execution.function.kernel.Arguments;
+import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.Arrays;
+
 /** The Levenshtein distance, in code points. */
 public final class EditDistance {
   /** Bounds the time of one row, which is the product of the lengths. */
@@ -16,15 +17,21 @@ public final class EditDistance {
 
   public static void defineFunctions(FunctionTable table) {
     table
-        .define("levenshtein, levenshtein_distance",
+        .define(
+            "levenshtein, levenshtein_distance",
             "The number of insertions, deletions and replacements of characters between two texts. The product of their lengths is at most 10 million.")
-        .add("text, text -> integer", Kernels.mapToInteger(row -> computeDistance(readCodePoints(row, 0), readCodePoints(row, 1))));
+        .add(
+            "text, text -> integer",
+            Kernels.mapToInteger(
+                row -> computeDistance(readCodePoints(row, 0), readCodePoints(row, 1))));
   }
 
   private static int[] readCodePoints(Arguments row, int index) {
     String text = row.getString(index);
     int[] codePoints = new int[text.codePointCount(0, text.length())];
-    for (int i = 0, offset = 0; i < codePoints.length; offset += Character.charCount(codePoints[i++])) {
+    for (int i = 0, offset = 0;
+        i < codePoints.length;
+        offset += Character.charCount(codePoints[i++])) {
       codePoints[i] = text.codePointAt(offset);
     }
     return codePoints;
@@ -32,7 +39,10 @@ public final class EditDistance {
 
   private static int computeDistance(int[] source, int[] target) {
     if ((long) source.length * target.length > MAX_LENGTH_PRODUCT) {
-      throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the product of the lengths of the arguments of levenshtein exceeds " + MAX_LENGTH_PRODUCT);
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the product of the lengths of the arguments of levenshtein exceeds "
+              + MAX_LENGTH_PRODUCT);
     }
     CancellationCheck.throwIfCancelled();
     // The distances from a prefix of source to each prefix of target.

@@ -2,29 +2,14 @@ package io.crossdock.sql.optimizer.analysis;
 
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Aggregate;
-import io.crossdock.plan.PlanNode.Assignment;
-import io.crossdock.plan.PlanNode.ExchangeRead;
-import io.crossdock.plan.PlanNode.Expand;
-import io.crossdock.plan.PlanNode.Filter;
-import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.Limit;
-import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.Sort;
 import io.crossdock.plan.PlanNode.TableScan;
-import io.crossdock.plan.PlanNode.TableWrite;
-import io.crossdock.plan.PlanNode.TimeWindow;
 import io.crossdock.plan.PlanNode.TopN;
-import io.crossdock.plan.PlanNode.UnionAll;
-import io.crossdock.plan.PlanNode.Unnest;
-import io.crossdock.plan.PlanNode.Values;
-import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
-import java.util.List;
 
 /**
  * Decides whether two runs of a fragment on the same input rows can give different rows. The order

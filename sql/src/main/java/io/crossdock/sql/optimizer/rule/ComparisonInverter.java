@@ -4,10 +4,10 @@ import static io.crossdock.plan.ComparisonOperator.GREATER_OR_EQUAL;
 import static io.crossdock.plan.ComparisonOperator.LESS;
 import static io.crossdock.vector.Intervals.MICROS_PER_DAY;
 
-import io.crossdock.execution.function.kernel.CallSite;
 import com.google.common.math.LongMath;
 import io.crossdock.execution.expression.ConstantFolder;
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
@@ -55,7 +55,11 @@ final class ComparisonInverter {
         && call.name().equals("date_part")
         && "year".equals(CallSite.findConstantText(call.arguments().getFirst()))
         && comparison.right() instanceof Literal(_, ScalarValue.LongValue(long year))) {
-      return invertComparison(new Comparison(comparison.operator(), call, new Literal(DataType.DOUBLE, new ScalarValue.DoubleValue((double) year))));
+      return invertComparison(
+          new Comparison(
+              comparison.operator(),
+              call,
+              new Literal(DataType.DOUBLE, new ScalarValue.DoubleValue((double) year))));
     }
     if (!(comparison.right() instanceof Literal(_, ScalarValue value))
         || value.isNull()

@@ -89,7 +89,9 @@ public final class ExpressionSimplifier {
 
   Expression simplifyExpression(Expression original) {
     PlanningGuard.checkLimits();
-    if (original instanceof Column || original instanceof Literal || original instanceof Expression.Lambda) {
+    if (original instanceof Column
+        || original instanceof Literal
+        || original instanceof Expression.Lambda) {
       return original;
     }
     Expression expression = original.mapChildren(this::simplifyExpression);
