@@ -113,9 +113,9 @@ public final class ExpressionSimplifier {
               && !FunctionRegistry.canFail(call) ->
           call.arguments().getFirst();
       case Cast(Expression operand, DataType type) when operand.type().equals(type) -> operand;
-      case Comparison(ComparisonOperator operator, Literal left, Expression right)
-          when !(right instanceof Literal) ->
-          inverter.invertComparison(new Comparison(operator.swapOperands(), right, left));
+      case Comparison(ComparisonOperator operator, Literal constant, Expression value)
+          when !(value instanceof Literal) ->
+          inverter.invertComparison(new Comparison(operator.swapOperands(), value, constant));
       case Comparison comparison -> inverter.invertComparison(comparison);
       case Expression.InList list -> inverter.invertList(list);
       default -> expression;
