@@ -195,7 +195,8 @@ final class ClockConditions {
       return null;
     }
     if (readsClock(left)) {
-      return findCondition(new Expression.Comparison(operator.swapOperands(), /* left= */ right, /* right= */ left));
+      return findCondition(
+          new Expression.Comparison(operator.swapOperands(), /* left= */ right, /* right= */ left));
     }
     return growsWithClock(right)
         ? new Condition(toTimestamp(left), operator, toTimestamp(bindPlaceholder(right)))
