@@ -251,6 +251,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <crossdock.launcher>${project.basedir}/../bin/crossdock</crossdock.launcher>
+            <crossdock.sampleTimeoutSeconds>60</crossdock.sampleTimeoutSeconds>
           </systemPropertyVariables>
           <environmentVariables>
             <CROSSDOCK_SKIP_COMPILE>true</CROSSDOCK_SKIP_COMPILE>

@@ -43,8 +43,12 @@ public final class TableSamples {
   /** The width of the columns of a smaller table is not worth a request. */
   private static final long MIN_ROW_COUNT_FOR_WIDTHS = 50_000;
 
-  /** A plan then does without the sample, whose reads continue. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+  /**
+   * A plan then does without the sample, whose reads continue. Tests raise the property, so that
+   * their plans do not depend on the machine's load.
+   */
+  private static final Duration READ_TIMEOUT =
+      Duration.ofSeconds(Long.getLong("crossdock.sampleTimeoutSeconds", 2));
 
   /** A changed table is sampled again after this time, or once its size differs by the factor. */
   private static final Duration MAX_AGE = Duration.ofMinutes(15);

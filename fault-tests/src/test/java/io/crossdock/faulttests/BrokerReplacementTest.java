@@ -39,7 +39,7 @@ final class BrokerReplacementTest {
       for (ClusterNode broker : commands.listNodes("broker")) {
         if (!broker.name().equals(controllerName)) {
           cluster.signalNode(broker.name(), "TERM");
-          waitUntil(broker.name() + " stops", () -> commands.getNode(broker.name()).pid() == null);
+          cluster.waitUntilStopped(broker.name());
         }
       }
       cluster.destroyNode(controllerName);

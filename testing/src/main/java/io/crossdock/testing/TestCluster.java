@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -138,6 +139,16 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
   /** Sends a signal such as STOP, CONT or TERM. */
   public void signalNode(String name, String signal) {
     LocalCluster.signalNode(cluster.getNode(name), signal);
+  }
+
+  /** Polls the process, because each {@code cluster status} costs over a second of CPU time. */
+  public void waitUntilStopped(String name) throws Exception {
+    Optional<ProcessHandle> process = cluster.getNode(name).findProcess();
+    waitUntil(name + " has exited", () -> process.flatMap(handle -> handle.info().command()).isEmpty());
+  }
+
+  public Path getDataDirectory(String nodeName) {
+    return cluster.getDirectory().resolve("nodes").resolve(nodeName);
   }
 
   public void startNodes(String... names) {

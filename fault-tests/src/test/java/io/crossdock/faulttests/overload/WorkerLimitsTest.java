@@ -208,7 +208,7 @@ class WorkerLimitsTest {
     try {
       waitUntil("the worker runs", () -> readWorkerColumn("state").equals("running"));
       cluster.signalNode(WORKER, "TERM");
-      waitUntil("the worker is stopped", () -> cluster.getCommands().getNode(WORKER).pid() == null);
+      cluster.waitUntilStopped(WORKER);
       waitUntil("the worker has left", () -> readWorkerColumn("state").equals("lost"));
       assertThat(readWorkerColumn("is_draining")).isEqualTo("t");
     } finally {

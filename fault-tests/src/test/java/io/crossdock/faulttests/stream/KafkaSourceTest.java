@@ -38,7 +38,7 @@ class KafkaSourceTest {
       cluster.killNode("broker-1");
       List<Path> partitionDirectories;
       try (Stream<Path> paths =
-          Files.walk(Path.of(cluster.getCommands().getNode("broker-1").dataDirectory()))) {
+          Files.walk(cluster.getDataDirectory("broker-1"))) {
         partitionDirectories =
             paths.filter(path -> path.endsWith("events-1") || path.endsWith("expired-0")).toList();
       }

@@ -106,7 +106,7 @@ class StagedCheckpointTest {
     List<String> names = new ArrayList<>();
     for (String master : List.of("master-1", "master-2", "master-3")) {
       Path directory =
-          Path.of(cluster.getCommands().getNode("master-1").dataDirectory()).resolveSibling(master);
+          cluster.getDataDirectory(master);
       String[] found = directory.resolve("staged").toFile().list();
       names.addAll(found == null ? List.of() : List.of(found));
     }

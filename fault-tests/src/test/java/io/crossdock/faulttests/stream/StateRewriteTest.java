@@ -90,7 +90,7 @@ class StateRewriteTest {
     String jobId =
         fixture.queryRows("SELECT job_id FROM system.streams WHERE name = 'rescaled'").getFirst();
     Path localSegments =
-        Path.of(fixture.getCluster().getCommands().getNode("worker-1").dataDirectory(), "segments");
+        fixture.getCluster().getDataDirectory("worker-1").resolve("segments");
     TestCluster.waitUntil(
         "the worker has no copy of the state",
         () -> {

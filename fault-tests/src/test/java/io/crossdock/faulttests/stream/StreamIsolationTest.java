@@ -103,7 +103,7 @@ class StreamIsolationTest {
     TestCluster cluster = fixture.getCluster();
     Path partitionDirectory;
     try (Stream<Path> paths =
-        Files.walk(Path.of(cluster.getCommands().getNode("broker-1").dataDirectory()))) {
+        Files.walk(cluster.getDataDirectory("broker-1"))) {
       partitionDirectory =
           paths.filter(path -> path.endsWith(partitionName)).findFirst().orElseThrow();
     }

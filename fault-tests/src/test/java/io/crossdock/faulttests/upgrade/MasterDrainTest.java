@@ -40,8 +40,7 @@ class MasterDrainTest {
       assertThatThrownBy(() -> executeSql(inTransaction, "SELECT 1"))
           .isInstanceOfSatisfying(
               SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("57P01"));
-      TestCluster.waitUntil(
-          "master-1 has exited", () -> cluster.getCommands().getNode("master-1").pid() == null);
+      cluster.waitUntilStopped("master-1");
       assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM parcels"))
           .containsExactly("200002|7");
       checkCrashDuringDrain(cluster);
@@ -80,8 +79,7 @@ class MasterDrainTest {
               }
             });
       }
-      TestCluster.waitUntil(
-          "master-1 has exited", () -> cluster.getCommands().getNode("master-1").pid() == null);
+      cluster.waitUntilStopped("master-1");
       cluster.startNodes("master-1");
       fixture.sendValues("scans", 7);
       fixture.waitForRows("TABLE totals", "7|2");

@@ -54,8 +54,7 @@ class MasterReplacementTest {
 
       cluster.killNode("master-2");
       cluster.getCommands().getNode("master-3").findProcess().orElseThrow().destroy();
-      TestCluster.waitUntil(
-          "master-3 has exited", () -> cluster.getCommands().getNode("master-3").pid() == null);
+      cluster.waitUntilStopped("master-3");
       assertThat(runCommand(cluster, "start-node", "master-3").exitCode()).isZero();
       TestCluster.waitUntil(
           "the workers run a query of master-4",

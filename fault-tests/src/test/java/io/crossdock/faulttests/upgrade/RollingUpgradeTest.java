@@ -80,8 +80,7 @@ class RollingUpgradeTest {
       throws Exception {
     ProcessHandle process = cluster.getCommands().getNode(name).findProcess().orElseThrow();
     process.destroy();
-    TestCluster.waitUntil(
-        name + " has exited", () -> cluster.getCommands().getNode(name).pid() == null);
+    cluster.waitUntilStopped(name);
     CommandResult start = startNode(cluster, name, 6, maxVersion);
     assertThat(start.exitCode()).as(start.errorOutput()).isZero();
     cluster.executeSql(

@@ -269,10 +269,11 @@ class MergeOnReadTest {
     }
   }
 
-  private static int countCommits(String sql, int executionCount) {
+  /** Continues until one execution has committed, because all of the first ones can conflict. */
+  private static int countCommits(String sql, int minExecutionCount) {
     int commitCount = 0;
     try (Session client = cluster.openSession("master-1")) {
-      for (int i = 0; i < executionCount; i++) {
+      for (int i = 0; i < minExecutionCount || commitCount == 0; i++) {
         try {
           runSql(client, sql);
           commitCount++;
