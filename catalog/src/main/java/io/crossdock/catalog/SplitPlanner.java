@@ -34,7 +34,7 @@ final class SplitPlanner {
   private static final long MAX_ROWS_FOR_SINGLE_ROW_GROUPS = 1L << 35;
 
   /**
-   * Each step moves most row groups of a growing table to other cache owners, so steps are rare.
+   * Each step moves most row groups of a growing table to other shards, so steps are rare.
    */
   private static final int SPLIT_GROWTH_FACTOR = 8;
 
@@ -51,7 +51,7 @@ final class SplitPlanner {
   }
 
   /**
-   * Depends on the table and not on the scan, because a split's offset selects its cache owners.
+   * Depends on the table and not on the scan, because a split's offset selects its shard.
    */
   static int getRowGroupsPerSplit(TableMetadata metadata) {
     Snapshot snapshot = metadata.currentSnapshot();

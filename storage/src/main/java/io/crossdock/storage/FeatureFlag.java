@@ -21,13 +21,13 @@ public enum FeatureFlag {
   /** A master keeps the row groups' bounds of the files in which queries often look up values. */
   ROW_GROUP_SELECTION,
 
-  /** The files that a worker writes enter the disk caches of their owners. */
+  /** The files that a worker writes enter the stores of their shards' replicas. */
   WRITE_THROUGH,
 
-  /** The second owner of a reused section of a file keeps a copy in its disk cache. */
+  /** The second replica of a shard also stores the sections of table files. */
   CACHE_REPLICATION,
 
-  /** Workers keep copies of repeatedly shuffled tables on disk, bucketed by the shuffle's key. */
+  /** Workers keep projections of repeatedly shuffled tables, bucketed by the shuffle's key. */
   BUCKETED_COPIES,
 
   /** Workers keep copies of table files sorted by the columns of frequent filters. */

@@ -4,7 +4,7 @@ import io.crossdock.plan.Split;
 
 /**
  * The unit in which the drivers of a task divide a scan: one of {@code partCount} parts of a split.
- * The split stays whole, because it identifies the cache owners of its bytes.
+ * The split stays whole, because it identifies the shard of its bytes.
  */
 public record ScanMorsel(Split split, int partIndex, int partCount) {
   /** Returns where this part starts among {@code size} bytes or rows of the split. */

@@ -49,10 +49,7 @@ public final class AccessTokens {
     this.metadataReader = metadataReader;
   }
 
-  /** Returns whether every master accepts a token with credentials. */
-  public boolean supportsCredentials() {
-    return ClusterVersion.getVersion(metadataReader.get()) >= VersionRange.VERSION_5;
-  }
+  
 
   /** Returns a token for an authenticated user; empty if that role cannot log in. */
   public Optional<String> issueToken(Claims claims, Instant now) {
@@ -77,8 +74,8 @@ public final class AccessTokens {
       return Optional.empty();
     }
     String userName = new String(HexFormat.of().parseHex(parts.group(2)), UTF_8);
-    // A directory user got such a token before the finalization, and can have left the directory.
-    if (parts.group(4) == null && supportsCredentials() && !hasPassword(userName)) {
+    // A directory user got such a token from an earlier release, and can have left the directory.
+    if (parts.group(4) == null  && !hasPassword(userName)) {
       return Optional.empty();
     }
     return signToken(userName, parts.group(1))

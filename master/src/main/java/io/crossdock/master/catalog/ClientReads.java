@@ -53,7 +53,7 @@ final class ClientReads {
         new RecordClientEvent(new Key(client.userName(), client.sessionId(), name), event);
     List<CompletableFuture<Outcome>> replies =
         masters.getPeerConnections().stream()
-            .filter(peer -> peer.getWireVersion() >= VersionRange.VERSION_5)
+            
             .map(peer ->
                 peer.request(Lane.CONTROL, message, Outcome.class, PEER_TIMEOUT)
                     .thenApply(Response::message)

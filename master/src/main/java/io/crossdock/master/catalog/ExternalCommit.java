@@ -412,7 +412,7 @@ final class ExternalCommit {
         }
       }
       view.put(
-          isAppend && ClusterVersion.getVersion(view) >= VersionRange.VERSION_5
+          isAppend
               ? Relations.LAST_EXTERNAL_APPENDS
               : Relations.LAST_REWRITES,
           table.id(),

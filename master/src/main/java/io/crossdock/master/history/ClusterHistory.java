@@ -203,7 +203,7 @@ public final class ClusterHistory implements AutoCloseable {
           !events.isEmpty()
               && auditEvents.isEnabled()
               && attempt.hasWrites()
-              && ClusterVersion.getVersion(attempt) >= VersionRange.VERSION_5);
+              );
       if (isLogged.get()) {
         events.forEach(event -> committedEvents.stageEvent(attempt, event));
       }

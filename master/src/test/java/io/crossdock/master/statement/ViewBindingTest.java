@@ -342,34 +342,19 @@ class ViewBindingTest {
   }
 
   @Test
-  void functionKeepsItsCharacterTypesOnlyAfterFinalization() {
+  void replacementGivesAFunctionOfAnEarlierReleaseItsCharacterTypes() {
     String create =
         "CREATE OR REPLACE FUNCTION is_kiel(code char(4)) RETURNS boolean RETURN code = 'KI  '";
+    runSql(session, create);
+    String key = StoredFunction.buildKey("schema_" + schemaCount, "is_kiel");
     getServices()
         .context()
         .log()
-        .update(transaction ->
-            transaction.put(
-                new Keyspace<>("cluster_version", ClusterVersion.class),
-                "version",
-                new ClusterVersion(4)));
-    try {
-      runSql(session, create);
-      assertThat(
-              getServices()
-                  .context()
-                  .log()
-                  .readSnapshot()
-                  .get(
-                      StoredFunction.KEYSPACE,
-                      StoredFunction.buildKey("schema_" + schemaCount, "is_kiel"))
-                  .orElseThrow()
-                  .definition()
-                  .parameterTypes())
-          .containsExactly("text");
-    } finally {
-      runSql(session, "ALTER CLUSTER FINALIZE UPGRADE");
-    }
+        .update(transaction -> {
+          StoredFunction function = transaction.get(StoredFunction.KEYSPACE, key).orElseThrow();
+          transaction.put(StoredFunction.KEYSPACE, key, new StoredFunction(function.id(), function.schemaName(), function.name(), function.ownerName(), function.definition().eraseCharacterTypes()));
+        });
+    assertThat(runSql(session, "SELECT is_kiel('KI')::text")).containsExactly("false");
     runSql(session, create);
     assertThat(runSql(session, "SELECT is_kiel('KI')::text")).containsExactly("true");
   }

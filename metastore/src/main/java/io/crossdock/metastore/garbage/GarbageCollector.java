@@ -277,24 +277,20 @@ public final class GarbageCollector implements AutoCloseable {
 
   private void logRemainders(Map<String, Optional<Garbage>> remainders) {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    boolean hasIndex = ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5;
+    
     long loggedIndex =
         snapshot.get(DELETION_INDEX, DELETION_INDEX_KEY).map(DeletionIndex::value).orElse(0L);
     // With the log index, a later leader does not repeat a value whose commit has failed.
     long nextIndex =
         remainders.isEmpty() ? loggedIndex : Math.max(loggedIndex + 1, snapshot.getIndex());
-    if (hasIndex) {
-      deletionListener.onProgress(loggedIndex, nextIndex);
-    }
+    deletionListener.onProgress(loggedIndex, nextIndex);
     if (!remainders.isEmpty()) {
       log.update(transaction -> {
         remainders.forEach((key, remainder) ->
             remainder.ifPresentOrElse(
                 garbage -> transaction.put(Garbage.KEYSPACE, key, garbage),
                 () -> transaction.remove(Garbage.KEYSPACE, key)));
-        if (hasIndex) {
-          transaction.put(DELETION_INDEX, DELETION_INDEX_KEY, new DeletionIndex(nextIndex));
-        }
+        transaction.put(DELETION_INDEX, DELETION_INDEX_KEY, new DeletionIndex(nextIndex));
       });
     }
   }

@@ -76,11 +76,10 @@ public final class ReaderLeases {
    */
   public void acquireLease(String metadataLocation) {
     long startNanos = ticker.read();
-    boolean namesTable =
-        ClusterVersion.getVersion(log.getLocalSnapshot()) >= VersionRange.VERSION_5;
+    
     Lease lease =
         new Lease(
-            durationNanos + sharingNanos, namesTable ? TablePins.getKey(metadataLocation) : null);
+            durationNanos + sharingNanos, TablePins.getKey(metadataLocation));
     if (startNanos - sharingEndNanos.getOrDefault(lease, startNanos) >= 0) {
       String key = UUID.randomUUID().toString();
       log.update(transaction -> transaction.put(KEYSPACE, key, lease));

@@ -106,7 +106,7 @@ public final class RetainedVersions {
       refusals = Map.copyOf(unloggedRefusals);
     }
     if (!refusals.isEmpty()
-        && ClusterVersion.getVersion(log.getLocalSnapshot()) >= VersionRange.VERSION_5) {
+        ) {
       log.update(transaction -> putRefusals(transaction, refusals));
       synchronized (this) {
         // An equal refusal that was added meanwhile can follow the start of an attempt.

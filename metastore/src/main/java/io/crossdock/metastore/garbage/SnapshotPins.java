@@ -114,11 +114,10 @@ public final class SnapshotPins {
         return;
       }
       inspectedSnapshot = metadata;
-      // A leader of an earlier release ignores the pins of single tables.
+      
       protectsAllTables =
           metadata.get(Role.KEYSPACE, roleName).filter(Role::isSuperuser).isPresent()
-              || (ClusterVersion.getVersion(metadata) < VersionRange.VERSION_5
-                  && new AccessControl(metadata, roleName).canUseWarehouse());
+              ;
       if (!protectsAllTables) {
         UsableTables.listKeys(metadata, roleName)
             .forEach(

@@ -78,7 +78,7 @@ public final class StoredErrors {
   public String storeMessage(
       MetadataView view, QueryException error, @Nullable String tableKeys, Instant startTime) {
     if (!error.getSqlState().mayQuoteValue()
-        || ClusterVersion.getVersion(view) < VersionRange.VERSION_5) {
+        ) {
       return error.getMessage();
     }
     String summary = describeState(error.getSqlState());

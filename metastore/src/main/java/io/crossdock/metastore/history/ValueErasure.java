@@ -40,9 +40,7 @@ public record ValueErasure(Instant time) {
   private static final int MAX_TABLE_KEYS_LENGTH = 4000;
 
   public static void stageErasure(MetadataTransaction transaction, Relation table, Instant time) {
-    if (ClusterVersion.getVersion(transaction) < VersionRange.VERSION_5) {
-      return;
-    }
+    
     Stream.concat(
             Stream.of(ANY_TABLE),
             Stream.concat(

@@ -55,7 +55,7 @@ public final class SinkTargets {
    */
   public static void recordRename(MetadataTransaction transaction, Relation table, String newName) {
     String qualifiedName = table.withName(newName).getQualifiedName();
-    boolean isStored = ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5;
+    
     for (StreamOutput sink : transaction.list(StreamCatalog.OUTPUTS).values()) {
       if (!sink.isTableSink()) {
         continue;
@@ -68,7 +68,7 @@ public final class SinkTargets {
               "cannot rename table \"%s\" to \"%s\" because sink \"%s\" would continue to append to the table that had that name; run PAUSE JOB before copying that table, and CREATE OR REPLACE SINK after the renames"
                   .formatted(table.name(), newName, sink.sinkName()));
         }
-      } else if (isStored && !names.contains(table.getQualifiedName())) {
+      } else if (!names.contains(table.getQualifiedName())) {
         transaction.put(
             FORMER_NAMES,
             sink.getId(),
@@ -79,7 +79,7 @@ public final class SinkTargets {
     transaction
         .list(StreamCatalog.DROPPED_SINKS)
         .forEach((key, dropped) -> {
-          if (isStored && dropped.hasTarget(table.id(), table.getQualifiedName())) {
+          if ( dropped.hasTarget(table.id(), table.getQualifiedName())) {
             transaction.put(
                 StreamCatalog.DROPPED_SINKS, key, dropped.withOtherTableName(qualifiedName));
           }

@@ -86,9 +86,7 @@ public final class DeletionBroadcaster implements Membership.Listener, DeletionL
   }
 
   private static void sendProgress(LiveWorker worker, DeletionProgress progress) {
-    if (worker.connection().getWireVersion() >= VersionRange.VERSION_5) {
-      worker.connection().send(Lane.BATCH, progress);
-    }
+    worker.connection().send(Lane.BATCH, progress);
   }
 
   @Override

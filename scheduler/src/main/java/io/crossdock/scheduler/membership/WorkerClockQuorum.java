@@ -131,7 +131,7 @@ public final class WorkerClockQuorum implements AutoCloseable {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     WorkerClocks logged = snapshot.get(KEYSPACE, KEY).orElse(new WorkerClocks(0, 0));
     if (log.isLeader()
-        && ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5
+        
         && current.epochMillis() > 0
         && (current.workerCount() != logged.workerCount()
             || Math.abs(current.epochMillis() - logged.epochMillis()) >= RENEWAL_INTERVAL_MILLIS)) {

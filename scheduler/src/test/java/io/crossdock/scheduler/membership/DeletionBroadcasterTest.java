@@ -110,7 +110,7 @@ final class DeletionBroadcasterTest {
             (proxy, method, arguments) ->
                 switch (method.getName()) {
                   case "send" -> messages.add(arguments[1]);
-                  case "getWireVersion" -> VersionRange.VERSION_5;
+                  
                   default -> System.identityHashCode(proxy);
                 });
     LiveWorker worker =

@@ -57,10 +57,7 @@ public final class FunctionStatements {
             schemaName,
             name,
             existing.map(StoredFunction::ownerName).orElse(scope.userName()),
-            // A master of 5caccb41 would take the character types for another definition.
-            ClusterVersion.getVersion(scope.transaction()) < VersionRange.VERSION_5
-                ? create.definition().eraseCharacterTypes()
-                : create.definition());
+            create.definition());
     DependencyChecks.checkFunctionReplaceable(
         scope.getAccessControl(), scope.transaction(), created);
     scope

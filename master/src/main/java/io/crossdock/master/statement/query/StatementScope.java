@@ -308,8 +308,7 @@ public record StatementScope(
   }
 
   /**
-   * Like {@link #getWritableTable}, but a deletion may also change an error table. Earlier masters
-   * would not retract the errors in the files that it rewrites.
+   * Like {@link #getWritableTable}, but a deletion may also change an error table.
    */
   public Relation getChangedTable(Statement.ChangeRows change) {
     Relation relation =
@@ -317,7 +316,7 @@ public record StatementScope(
     return relation.isErrorTable()
             && Set.of(Statement.RowAction.DELETE, Statement.RowAction.NOTHING)
                 .containsAll(change.actions())
-            && ClusterVersion.getVersion(transaction.getSnapshot()) >= VersionRange.VERSION_5
+            
         ? relation
         : getWritableTable(change.table());
   }

@@ -39,12 +39,11 @@ final class DroppedSinkRecorder {
 
   private final MetadataTransaction transaction;
 
-  /** Whether the cluster version has the details of a range, and the ranges of Kafka sinks. */
-  private final boolean storesDetails;
+  
 
   DroppedSinkRecorder(MetadataTransaction transaction) {
     this.transaction = transaction;
-    storesDetails = ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5;
+    
   }
 
   /**
@@ -163,8 +162,8 @@ final class DroppedSinkRecorder {
               isReplaced,
               false,
               null,
-              storesDetails ? names.stream().skip(1).toList() : List.of(),
-              storesDetails ? details : null));
+              names.stream().skip(1).toList(),
+              details));
     }
     // The ranges are stored last, because two of one topic would count as each other's successor.
     Set<String> sourceIds = inputs.stream().map(SourceInput::sourceId).collect(Collectors.toSet());
@@ -193,7 +192,7 @@ final class DroppedSinkRecorder {
   private List<String> listTargetNames(StreamOutput sink) {
     TopicTarget topic = sink.spec().topic();
     if (topic != null) {
-      return storesDetails ? List.of(SinkTargets.describeTopic(topic)) : List.of();
+      return List.of(SinkTargets.describeTopic(topic));
     }
     return Stream.concat(
             Stream.of(

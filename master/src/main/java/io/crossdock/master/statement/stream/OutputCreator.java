@@ -115,7 +115,7 @@ final class OutputCreator {
     dependencies.add(
         transaction
             .get(ViewBinding.KEYSPACE, relation.id())
-            .filter(_ -> ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5)
+            
             .map(binding -> binding.buildSignature(context.getEvaluationContext().timeZone()))
             .map(dependency::withViewSignature)
             .orElse(dependency));
@@ -323,17 +323,10 @@ final class OutputCreator {
   }
 
   private StreamPlan planStream(PlanNode query, StreamTarget target) {
-    boolean hasVersion5 = ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5;
-    StreamPlan plan =
+    return
         new OutputPlanner(context.getScanPlanner(), getOwnerContext(), ids)
-            .planStream(query, hasVersion5 ? target.enableFalls() : target, this::findViewInput);
-    if (plan.readsCheckpointId() && !hasVersion5) {
-      throw new QueryException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "this correlated subquery on a table needs cluster version %d; run ALTER CLUSTER FINALIZE UPGRADE"
-              .formatted(VersionRange.VERSION_5));
-    }
-    return plan;
+            .planStream(query, target.enableFalls(), this::findViewInput);
+    
   }
 
   private @Nullable ViewInput findViewInput(PlanNode.TableScan scan) {

@@ -52,16 +52,9 @@ final class SourceDeclarations {
       }
     }
 
-    Map<String, String> storedOptions = EventFormat.addUnitCheck(create.options());
-    // A worker of an earlier version would ignore the zone, and fail on the columns.
-    if (ClusterVersion.getVersion(context.getTransaction()) >= VersionRange.VERSION_5) {
-      storedOptions =
-          EventFormat.addTimeZone(
-              storedOptions, TimeZones.parseZone(context.getEvaluationContext().timeZone()));
+    Map<String, String> storedOptions = EventFormat.addTimeZone(EventFormat.addUnitCheck(create.options()), TimeZones.parseZone(context.getEvaluationContext().timeZone()));
       if (!create.primaryKey().isEmpty()) {
-        storedOptions.put(SourceDefinition.ORIGIN_COLUMNS, "true");
-      }
-    }
+        storedOptions.put(SourceDefinition.ORIGIN_COLUMNS, "true"); }
     SourceDefinition source =
         new SourceDefinition(
             name.toString(),

@@ -94,7 +94,7 @@ final class StartOffsetValidator {
     SourceOffsets start =
         staged
             .readStartOffsets(input.definition())
-            .convertToVersion(ClusterVersion.getVersion(transaction));
+            ;
     // A partition without a startup offset starts at its first record.
     SourceOffsets startup = StartupOptions.getOffsets(input.definition());
     if (!start.isPast(start.mergeWith(startup))) {

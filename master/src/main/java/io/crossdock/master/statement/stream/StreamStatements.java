@@ -502,7 +502,7 @@ final class StreamStatements {
     SourceOffsets next =
         staged
             .skipMissingOffsets(source, offsets)
-            .convertToVersion(ClusterVersion.getVersion(transaction));
+            ;
     if (offsets.topicId() == null) {
       StreamCatalog.putStartOffsets(transaction, input, next);
       return;
