@@ -1,5 +1,6 @@
 package io.crossdock.parquet.read;
 
+import java.util.stream.IntStream;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
@@ -17,10 +18,14 @@ public final class BitUnpacker {
   /** A value of up to this width lies within eight bytes at every bit offset. */
   public static final int MAX_SINGLE_LOAD_BIT_WIDTH = 57;
 
-  private static final VectorSpecies<Integer> INTS = PrefixSums.INTS;
-  private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
-  private static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
-  private static final int INT_LANE_COUNT = INTS.length();
+  static final boolean USES_VECTORS = IntVector.SPECIES_PREFERRED.length() >= 8;
+  static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED.length() >= 16 ? IntVector.SPECIES_512 : IntVector.SPECIES_256;
+  static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
+  static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
+  static final int INT_LANE_COUNT = INTS.length();
+
+  /** Two vectors of indexes, which copy each lane of the low or high half to a 64-bit lane. */
+  static final int[] WIDENED_LANES = IntStream.range(0, 2 * INT_LANE_COUNT).map(lane -> lane / 2).toArray();
 
   /** The values of a vector start at a byte boundary only if it has at least eight lanes. */
   private static final boolean USES_LONG_VECTORS = LONGS.length() == Byte.SIZE;
@@ -29,7 +34,7 @@ public final class BitUnpacker {
    * For each bit width, four vectors: the index and the right shift of the word with a value's low
    * bits, and the index and the left shift of the word with its high bits.
    */
-  private static final int[][] INT_LAYOUTS = new int[Integer.SIZE + 1][4 * INT_LANE_COUNT];
+  static final int[][] INT_LAYOUTS = new int[Integer.SIZE + 1][4 * INT_LANE_COUNT];
 
   private static final byte[][] LONG_BYTE_INDEXES =
       new byte[MAX_SINGLE_LOAD_BIT_WIDTH + 1][BYTES.length()];
@@ -61,7 +66,7 @@ public final class BitUnpacker {
   public static void unpackInts(
       byte[] input, int offset, int bitWidth, int base, int[] output, int outputOffset, int count) {
     long mask = (1L << bitWidth) - 1;
-    int i = PrefixSums.USES_VECTORS ? count & -INT_LANE_COUNT : 0;
+    int i = USES_VECTORS ? count & -INT_LANE_COUNT : 0;
     if (i > 0) {
       unpackIntVectors(input, offset, bitWidth, base, output, outputOffset, i);
     }
@@ -104,7 +109,10 @@ public final class BitUnpacker {
     int i = USES_LONG_VECTORS && bitWidth <= MAX_SINGLE_LOAD_BIT_WIDTH ? count & -Byte.SIZE : 0;
     if (i > 0) {
       unpackLongVectors(input, offset, bitWidth, base, output, outputOffset, i);
-    }
+    } else if (USES_VECTORS && bitWidth <= Integer.SIZE && count >= INT_LANE_COUNT) {
+ i = count & -INT_LANE_COUNT;
+ unpackNarrowLongVectors(input, offset, bitWidth, base, output, outputOffset, i);
+}
     for (long bit = (long) i * bitWidth; i < count; i++, bit += bitWidth) {
       long value = loadBits(input, offset, bit);
       if (bitWidth > MAX_SINGLE_LOAD_BIT_WIDTH && (bit & 7) > 0) {
@@ -133,6 +141,24 @@ public final class BitUnpacker {
           .and(mask)
           .add(base)
           .intoArray(output, outputOffset + i);
+    }
+  }
+
+  private static void unpackNarrowLongVectors(byte[] input, int offset, int bitWidth, long base, long[] output, int outputOffset, int count) {
+    int[] layout = INT_LAYOUTS[bitWidth];
+    IntVector lowIndexes = IntVector.fromArray(INTS, layout, 0);
+    IntVector lowShifts = IntVector.fromArray(INTS, layout, INT_LANE_COUNT);
+    IntVector highIndexes = IntVector.fromArray(INTS, layout, 2 * INT_LANE_COUNT);
+    IntVector highShifts = IntVector.fromArray(INTS, layout, 3 * INT_LANE_COUNT);
+    IntVector lowLanes = IntVector.fromArray(INTS, WIDENED_LANES, 0);
+    IntVector highLanes = IntVector.fromArray(INTS, WIDENED_LANES, INT_LANE_COUNT);
+    long mask = (1L << bitWidth) - 1;
+    int stride = INT_LANE_COUNT / Byte.SIZE * bitWidth;
+    for (int i = 0, position = offset; i < count; i += INT_LANE_COUNT, position += stride) {
+      IntVector words = ByteVector.fromArray(BYTES, input, position).reinterpretAsInts();
+      IntVector values = lowIndexes.selectFrom(words).lanewise(LSHR, lowShifts).or(highIndexes.selectFrom(words).lanewise(LSHL, highShifts));
+      lowLanes.selectFrom(values).reinterpretAsLongs().and(mask).add(base).intoArray(output, outputOffset + i);
+      highLanes.selectFrom(values).reinterpretAsLongs().and(mask).add(base).intoArray(output, outputOffset + i + INT_LANE_COUNT / 2);
     }
   }
 

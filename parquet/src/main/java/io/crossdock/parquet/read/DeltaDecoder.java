@@ -6,10 +6,7 @@ import io.crossdock.parquet.format.ParquetFormatException;
 final class DeltaDecoder {
   private static final int MAX_BLOCK_SIZE = 1 << 24;
 
-  /** Unpacked deltas are summed while they are in the first-level cache. */
-  private static final int MAX_PENDING_DELTA_COUNT = 1024;
-
-  private int[] deltas = new int[0];
+  
   private int miniblockCount;
   private int miniblockSize;
 
@@ -29,19 +26,20 @@ final class DeltaDecoder {
         int length = findRun(input, bitWidths, miniblock, count - index);
         int offset = takeRun(input, bitWidth, length);
         if (bitWidth <= Integer.SIZE) {
-          BitUnpacker.unpackInts(input.bytes, offset, bitWidth, minDelta, output, index, length);
+          value = DeltaUnpacker.sumInts(input.bytes, offset, bitWidth, minDelta, value, output, index, length);
         } else {
           // Some writers compute the deltas of 32-bit values in 64 bits.
           long[] wideDeltas = new long[length];
           BitUnpacker.unpackLongs(input.bytes, offset, bitWidth, minDelta, wideDeltas, 0, length);
           for (int i = 0; i < length; i++) {
-            output[index + i] = (int) wideDeltas[i];
+            value += (int) wideDeltas[i];
+output[index + i] = value;
           }
         }
         index += length;
       }
     }
-    PrefixSums.accumulateInts(output, 0, count, 0);
+    
   }
 
   void decodeLongs(ByteSource input, long[] output, int count) {
@@ -49,11 +47,6 @@ final class DeltaDecoder {
     if (count > 0) {
       output[0] = value;
     }
-    int deltaCapacity = Math.min(MAX_PENDING_DELTA_COUNT + miniblockSize * miniblockCount, count);
-    if (deltas.length < deltaCapacity) {
-      deltas = new int[deltaCapacity];
-    }
-    int pendingCount = 0;
     for (int index = 1; index < count; ) {
       long minDelta = input.readZigzag();
       int bitWidths = input.takeBytes(miniblockCount);
@@ -61,31 +54,13 @@ final class DeltaDecoder {
         int bitWidth = getBitWidth(input, bitWidths + miniblock);
         int length = findRun(input, bitWidths, miniblock, count - index);
         int offset = takeRun(input, bitWidth, length);
-        boolean isNarrow =
-            bitWidth < Integer.SIZE
-                && minDelta >= -PrefixSums.MAX_NARROW_DELTA
-                && minDelta <= PrefixSums.MAX_NARROW_DELTA - (1L << bitWidth);
-        if (!isNarrow || pendingCount >= MAX_PENDING_DELTA_COUNT) {
-          value = accumulatePendingDeltas(pendingCount, value, output, index);
-          pendingCount = 0;
-        }
-        if (isNarrow) {
-          BitUnpacker.unpackInts(
-              input.bytes, offset, bitWidth, (int) minDelta, deltas, pendingCount, length);
-          pendingCount += length;
-        } else {
-          BitUnpacker.unpackLongs(input.bytes, offset, bitWidth, minDelta, output, index, length);
-          value = PrefixSums.accumulateLongs(output, index, length, value);
-        }
+        value = DeltaUnpacker.sumLongs(input.bytes, offset, bitWidth, minDelta, value, output, index, length);
         index += length;
       }
     }
-    accumulatePendingDeltas(pendingCount, value, output, count);
   }
 
-  private long accumulatePendingDeltas(int count, long value, long[] output, int endIndex) {
-    return PrefixSums.accumulateNarrowDeltas(deltas, count, value, output, endIndex - count);
-  }
+  
 
   /** Reads the block layout and returns the first value. */
   private long readHeader(ByteSource input, int expectedCount) {

@@ -215,10 +215,9 @@ final class ValueConverter {
     if (stored instanceof IntVector ints && result instanceof LongVector longs) {
       int[] input = ints.getValues();
       long[] values = longs.getValues();
-      long mask = isUnsigned ? 0xFFFFFFFFL : -1L;
-      for (int i = 0; i < count; i++) {
-        values[i] = input[i] & mask;
-      }
+      // The JIT vectorizes each of these loops, but not their combination.
+for (int i = 0; i < count; i++) { values[i] = input[i]; }
+for (int i = 0; isUnsigned && i < count; i++) { values[i] &= 0xFFFFFFFFL; }
     } else if (result instanceof Int128Vector wide) {
       for (int i = 0; i < count; i++) {
         long value = stored.getLong(i);
