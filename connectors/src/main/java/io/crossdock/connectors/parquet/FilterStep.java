@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.join.KeySummary;
@@ -27,7 +28,10 @@ final class FilterStep {
 
   private static final int SAMPLE_ROW_COUNT = 2 * RowBatch.MAX_ROW_COUNT;
 
-  private interface RowTest {
+  /** After this many row groups without a pruned page, one of this many reads its page index. */
+private static final int PRUNING_RETRY_INTERVAL = 8;
+
+private interface RowTest {
     int selectRows(RowBatch batch, int[] output);
   }
 
@@ -49,6 +53,9 @@ final class FilterStep {
   private long inputRowCount;
   private long outputRowCount;
   private long elapsedNanos;
+
+/** The row groups since the last one in which the step pruned a page. */
+private final AtomicInteger unprunedRowGroupCount = new AtomicInteger();
 
   private FilterStep(
       Expression predicate,
@@ -134,6 +141,20 @@ final class FilterStep {
     inputRowCount /= 2;
     outputRowCount /= 2;
     elapsedNanos /= 2;
+  }
+
+  /**
+   * Returns true if the next row group should test the bounds of its pages. Those of an unsorted
+   * column prune nothing, and cost a read and a parser. Thread-safe.
+   */
+  boolean requestPagePruning() {
+    int count = unprunedRowGroupCount.getAndIncrement();
+    return count < PRUNING_RETRY_INTERVAL || count % PRUNING_RETRY_INTERVAL == 0 || findBound() != null;
+  }
+
+  /** Thread-safe. */
+  void recordPrunedPage() {
+    unprunedRowGroupCount.set(0);
   }
 
   boolean isWorthRunning() {

@@ -114,24 +114,22 @@ final class RowGroupPlanner {
       }
     }
     plan.usedColumns.stream().forEach(index -> chooseSource(plan, index));
-    plan.readiness =
-        testBloomFilters(plan)
-            .thenCompose(mayMatch -> {
-              if (!mayMatch) {
-                plan.blocks.clear();
-              }
-              return mayMatch && usesPageIndex(plan)
-                  ? file.loadPageIndex(loader)
-                  : CompletableFuture.completedFuture(PageIndex.EMPTY);
-            })
-            .thenCompose(pageIndex -> {
-              if (pageIndex != PageIndex.EMPTY) {
-                pruneBlocks(plan, pageIndex);
-              }
-              return readPages(plan, pageIndex);
-            });
-    return plan;
-  }
+    
+plan.readiness = testBloomFilters(plan).thenCompose(mayMatch -> {
+ if (!mayMatch) { plan.blocks.clear(); }
+ return mayMatch ? pruneAndReadPages(plan) : readPages(plan, PageIndex.EMPTY);
+});
+return plan;
+}
+
+private CompletableFuture<Void> pruneAndReadPages(RowGroupPlan plan) {
+ List<FilterStep> pruningSteps = plan.steps.stream().filter(FilterStep::requestPagePruning).toList();
+ if (!usesPageIndex(plan, pruningSteps)) { return readPages(plan, PageIndex.EMPTY); }
+ return plan.file.loadPageIndex(loader).thenCompose(pageIndex -> {
+  if (pageIndex != PageIndex.EMPTY) { pruneBlocks(plan, pruningSteps, pageIndex); }
+  return readPages(plan, pageIndex);
+ });
+}
 
   private boolean rejectsPath(FilterStep step, ScanFile file) {
     if (step.columnIndexes.length != 1
@@ -236,7 +234,7 @@ final class RowGroupPlanner {
     return XxHash64.hashBytes(bytes, 0, bytes.length);
   }
 
-  private static boolean usesPageIndex(RowGroupPlan plan) {
+  private static boolean usesPageIndex(RowGroupPlan plan, List<FilterStep> pruningSteps) {
     if (plan.file.findCandidateRows() != null) {
       return !plan.streamedColumns.isEmpty();
     }
@@ -246,9 +244,7 @@ final class RowGroupPlanner {
                 ? MIN_REMOTE_PAGE_PRUNING_BYTES
                 : MIN_LOCAL_PAGE_PRUNING_BYTES)
         || plan.getBlockCount() < 2) {
-      return false;
-    }
-    for (FilterStep step : plan.steps) {
+      return false; } for (FilterStep step : pruningSteps) {
       for (int index : step.columnIndexes) {
         LeafColumn leaf = plan.file.findLeaf(index);
         if (leaf != null && plan.rowGroup.chunks().get(leaf.index()).column_index_length > 0) {
@@ -259,9 +255,7 @@ final class RowGroupPlanner {
     return false;
   }
 
-  private void pruneBlocks(RowGroupPlan plan, PageIndex pageIndex) {
-    Map<Integer, @Nullable List<ColumnBounds>> blockBounds = new HashMap<>();
-    for (FilterStep step : plan.steps) {
+  private void pruneBlocks(RowGroupPlan plan, List<FilterStep> pruningSteps, PageIndex pageIndex) { Map<Integer, @Nullable List<ColumnBounds>> blockBounds = new HashMap<>(); for (FilterStep step : pruningSteps) {
       for (int index : step.columnIndexes) {
         LeafColumn leaf = plan.file.findLeaf(index);
         if (leaf != null && !blockBounds.containsKey(index)) {
@@ -277,7 +271,7 @@ final class RowGroupPlanner {
               List<ColumnBounds> bounds = blockBounds.get(index);
               return bounds == null ? ColumnBounds.UNKNOWN : bounds.get(block);
             });
-        plan.blocks.set(block, match != Match.NONE);
+        if (match == Match.NONE) { plan.blocks.clear(block); step.recordPrunedPage(); }
       }
     }
   }

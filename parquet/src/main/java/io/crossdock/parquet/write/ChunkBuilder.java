@@ -1,5 +1,6 @@
 package io.crossdock.parquet.write;
 
+import io.crossdock.vector.encoding.ZstdCodec;
 import io.crossdock.parquet.format.BloomFilter;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.PageCodec;
@@ -34,7 +35,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Compresses and frames the pages of one column chunk, and collects their metadata. */
 final class ChunkBuilder {
-  /** A chunk of numbers is compressed only if that leaves at most this share of its first page. */
+  /**
+   * A chunk of numbers is compressed only if that leaves at most this share of its first page, and
+   * a page of dictionary indexes only if that leaves this share of itself.
+   */
   private static final double MAX_COMPRESSED_RATIO = 0.75;
 
   /** A complete chunk. The offsets in its metadata are those of the file. */
@@ -89,7 +93,12 @@ final class ChunkBuilder {
         body = buffers.rawPage;
       }
     }
-    int offset = dataPages.getSize();
+    if (codec == CompressionCodec.ZSTD && encoding == Encoding.RLE_DICTIONARY && body.getSize() > MAX_COMPRESSED_RATIO * buffers.rawPage.getSize()) {
+ // The chunk keeps its codec for the dictionary, and for pages that follow if that gets full.
+ body.clear();
+ ZstdCodec.storeBytes(buffers.rawPage.getBytes(), 0, buffers.rawPage.getSize(), body);
+}
+int offset = dataPages.getSize();
     writePage(
         new PageHeader(PageType.DATA_PAGE, 0, 0)
             .setData_page_header(
