@@ -16,6 +16,23 @@ final class BucketPruner {
   /** A block that may have matching rows, and the conjuncts that its bounds do not prove. */
   record PlannedBlock(int index, BitSet conjuncts) {}
 
+  private record BlockRange(BucketIndex.Group group, int firstBlock, int endBlock) {
+    /** The range has no bounds if one of its blocks has none. */
+    ChunkEncoder.Bounds findBounds(int storedIndex) {
+      BucketIndex.Extent extent = group.extents().get(storedIndex);
+      long min = Long.MAX_VALUE;
+      long max = Long.MIN_VALUE;
+      for (int block = firstBlock; block < endBlock; block++) {
+        if (extent.minima()[block] > extent.maxima()[block]) {
+          return new ChunkEncoder.Bounds(Long.MAX_VALUE, Long.MIN_VALUE);
+        }
+        min = Math.min(min, extent.minima()[block]);
+        max = Math.max(max, extent.maxima()[block]);
+      }
+      return new ChunkEncoder.Bounds(min, max);
+    }
+  }
+
   private final List<Column> columns;
   private final List<Expression> conjuncts;
   private final int[] storedIndexes;
@@ -41,10 +58,15 @@ final class BucketPruner {
     this.runValues = runValues;
   }
 
+  /** The bounds of the whole group decide most conjuncts, and only the others are tried per block. */
   List<PlannedBlock> planBlocks(BucketIndex.Group group) {
+    int blockCount = group.rowCounts().length;
+    BitSet allConjuncts = new BitSet();
+    allConjuncts.set(0, conjuncts.size());
+    BitSet groupConjuncts = findUnprovenConjuncts(allConjuncts, new BlockRange(group, 0, blockCount));
     List<PlannedBlock> blocks = new ArrayList<>();
-    for (int block = 0; block < group.rowCounts().length; block++) {
-      BitSet unproven = findUnprovenConjuncts(group, block);
+    for (int block = 0; groupConjuncts != null && block < blockCount; block++) {
+      BitSet unproven = findUnprovenConjuncts(groupConjuncts, new BlockRange(group, block, block + 1));
       if (unproven != null) {
         blocks.add(new PlannedBlock(block, unproven));
       }
@@ -53,10 +75,10 @@ final class BucketPruner {
   }
 
   /** Returns null if no row can match. */
-  private @Nullable BitSet findUnprovenConjuncts(BucketIndex.Group group, int block) {
+  private @Nullable BitSet findUnprovenConjuncts(BitSet candidates, BlockRange blocks) {
     BitSet unproven = new BitSet();
-    for (int i = 0; i < conjuncts.size(); i++) {
-      Match match = evaluateConjunct(conjuncts.get(i), group, block);
+    for (int i = candidates.nextSetBit(0); i >= 0; i = candidates.nextSetBit(i + 1)) {
+      Match match = evaluateConjunct(conjuncts.get(i), blocks);
       if (match == Match.NONE) {
         return null;
       }
@@ -65,33 +87,28 @@ final class BucketPruner {
     return unproven;
   }
 
-  /** Tries each value that the run column can have in the block. */
-  private Match evaluateConjunct(Expression conjunct, BucketIndex.Group group, int block) {
-    BucketIndex.Extent runs =
-        runColumnIndex < 0 ? null : group.extents().get(storedIndexes[runColumnIndex]);
-    int firstRun = runs == null ? 0 : (int) runs.minima()[block];
-    int lastRun = runs == null ? 0 : (int) runs.maxima()[block];
-    Match match = evaluateConjunct(conjunct, group, block, firstRun);
-    for (int run = firstRun + 1; run <= lastRun && match != Match.SOME; run++) {
-      match = evaluateConjunct(conjunct, group, block, run) == match ? match : Match.SOME;
+  /** Tries each value that the run column can have in the blocks. */
+  private Match evaluateConjunct(Expression conjunct, BlockRange blocks) {
+    ChunkEncoder.Bounds runs = runColumnIndex < 0 ? new ChunkEncoder.Bounds(0, 0) : blocks.findBounds(storedIndexes[runColumnIndex]);
+    Match match = evaluateConjunct(conjunct, blocks, (int) runs.min());
+    for (int run = (int) runs.min() + 1; run <= runs.max() && match != Match.SOME; run++) {
+      match = evaluateConjunct(conjunct, blocks, run) == match ? match : Match.SOME;
     }
     return match;
   }
 
-  private Match evaluateConjunct(Expression conjunct, BucketIndex.Group group, int block, int run) {
+  private Match evaluateConjunct(Expression conjunct, BlockRange blocks, int run) {
     return StatisticsFilter.evaluatePredicate(
         conjunct,
         column -> {
           int index = columns.indexOf(column);
           return index == runColumnIndex
               ? ColumnBounds.ofConstant(runValues.get(run))
-              : getBounds(group.extents().get(storedIndexes[index]), block);
+              : toColumnBounds(blocks.findBounds(storedIndexes[index]));
         });
   }
 
-  private static ColumnBounds getBounds(BucketIndex.Extent extent, int block) {
-    long min = extent.minima()[block];
-    long max = extent.maxima()[block];
+  private static ColumnBounds toColumnBounds(ChunkEncoder.Bounds bounds) { long min = bounds.min(); long max = bounds.max();
     return min > max
         ? ColumnBounds.UNKNOWN
         : new ColumnBounds(

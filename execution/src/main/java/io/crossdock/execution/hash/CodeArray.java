@@ -23,8 +23,12 @@ final class CodeArray {
   /** The entries from this index are 0. */
   private int usedLength;
 
-  /** Removes all entries and admits the codes below {@code codeCount}. */
+  /** False once a row has repeated a code. */
+private boolean expectsUniqueCodes = true;
+
+/** Removes all entries and admits the codes below {@code codeCount}. */
   void reset(int codeCount) {
+expectsUniqueCodes = true;
     if (entries.length <= codeCount) {
       entries = new int[codeCount + 1];
     } else {
@@ -106,18 +110,19 @@ final class CodeArray {
    * @return the number of added entries, whose rows start {@code newRows}
    */
   int addCodes(int[] codes, int count, int[] ids, int[] newRows, int entryCount) {
-    findCodes(codes, count, ids);
-    int pendingCount = IdSelection.selectNegativeRows(ids, count, newRows);
-    int[] table = entries;
-    if (pendingCount == count && isAscending(codes, count)) {
+    expectsUniqueCodes = expectsUniqueCodes && tryAddUniqueCodes(codes, count, entryCount);
+    if (expectsUniqueCodes) {
       for (int row = 0; row < count; row++) {
-        table[codes[row] + 1] = entryCount + row + 1;
+        newRows[row] = row;
       }
       for (int row = 0; row < count; row++) {
         ids[row] = entryCount + row;
       }
       return count;
     }
+    findCodes(codes, count, ids);
+    int pendingCount = IdSelection.selectNegativeRows(ids, count, newRows);
+    int[] table = entries;
     int newCount = 0;
     for (int i = 0; i < pendingCount; i++) {
       int row = newRows[i];
@@ -134,12 +139,20 @@ final class CodeArray {
     return newCount;
   }
 
-  private static boolean isAscending(int[] codes, int count) {
-    int sign = 0;
-    for (int row = 1; row < count; row++) {
-      sign |= codes[row] - codes[row - 1] - 1;
+  /** Adds an entry for each row in one pass, or none if a code is present or occurs twice. */
+  private boolean tryAddUniqueCodes(int[] codes, int count, int entryCount) {
+    int[] table = entries;
+    for (int row = 0; row < count; row++) {
+      int position = codes[row] + 1;
+      if (table[position] != 0) {
+        for (int addedRow = 0; addedRow < row; addedRow++) {
+          table[codes[addedRow] + 1] = 0;
+        }
+        return false;
+      }
+      table[position] = entryCount + row + 1;
     }
-    return sign >= 0;
+    return true;
   }
 
   long getRetainedBytes() {

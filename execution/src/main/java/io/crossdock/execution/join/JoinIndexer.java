@@ -102,12 +102,10 @@ final class JoinIndexer {
   }
 
   /** Returns the bytes that indexing {@code rowCount} rows needs, besides a copy of the keys. */
-  static long estimateBytes(PlanNode.Join join, int rowCount) {
+  static long estimateBytes(PlanNode.Join join, boolean hasRangeCondition, int rowCount) {
     return GroupTable.estimateIndexBytes(rowCount)
         + (long) rowCount * Long.BYTES
-        + (RangeCondition.findCondition(join) == null
-            ? 0
-            : (long) rowCount * RangeIndexer.BYTES_PER_ROW)
+        + (hasRangeCondition ? (long) rowCount * RangeIndexer.BYTES_PER_ROW : 0)
         + (JoinSemantics.testsNullKeyPairs(join)
             ? PartialKeyIndex.estimateBytes(join.keys().size(), rowCount)
             : 0);

@@ -43,6 +43,7 @@ public final class JoinTableBuilder implements AutoCloseable {
   private final OverflowPolicy policy;
   private final EvaluationContext context;
   private final int[] keyIndexes;
+private final boolean hasRangeCondition;
   private final List<ValueRange> keyRanges = new ArrayList<>();
   private ColumnStore[] columns;
   private long[] valueScratch = new long[0];
@@ -62,6 +63,7 @@ public final class JoinTableBuilder implements AutoCloseable {
     this.memory = memory;
     this.policy = policy;
     keyIndexes = JoinSemantics.getBuildKeyIndexes(join);
+hasRangeCondition = RangeCondition.findCondition(join) != null;
     join.keys().forEach(_ -> keyRanges.add(new ValueRange()));
     columns =
         join.right().getOutputTypes().stream().map(ColumnStore::new).toArray(ColumnStore[]::new);
@@ -149,7 +151,7 @@ public final class JoinTableBuilder implements AutoCloseable {
   private void addBatch(RowBatch batch) {
     int count = batch.rowCount();
     rowCount = Math.addExact(rowCount, count);
-    long byteCount = JoinIndexer.estimateBytes(join, rowCount);
+    long byteCount = JoinIndexer.estimateBytes(join, hasRangeCondition, rowCount);
     long largestColumnBytes = 0;
     for (int i = 0; i < columns.length; i++) {
       columns[i].appendRows(batch.getColumn(i), count);

@@ -40,8 +40,7 @@ public final class FixedLengthStrings {
   }
 
   /** Consumes {@code count} strings of {@code input}, which wraps all of {@code inputBytes}. */
-  public static void decompressStrings(
-      ByteBuffer input, byte[] inputBytes, int length, int count, ByteSink sink) {
+  public static void decompressStrings(ByteBuffer input, byte[] inputBytes, int length, int count, ByteSink sink) {
     int start = sink.allocate((long) length * count);
     byte[] output = sink.getBytes();
     for (int offset = 0; offset < length; offset += SLICE_BYTES) {
@@ -55,18 +54,32 @@ public final class FixedLengthStrings {
         inputStart = 0;
       }
       // The next slice overwrites the eighth byte, but the last one reaches into the next string.
-      long keptBits = length - offset > SLICE_BYTES ? 0 : ~getSliceMask(length - offset);
-      expandSlices(
-          packed, inputStart, firstValue, mask, keptBits, output, start + offset, length, count);
+      if (length - offset <= SLICE_BYTES && offset > 0) {
+        mergeSlices(packed, inputStart, firstValue, mask, ~getSliceMask(length - offset), output, start + offset, length, count);
+      } else if (mask == 0) {
+        repeatSlice(firstValue, output, start + offset, length, count);
+      } else {
+        expandSlices(packed, inputStart, firstValue, mask, output, start + offset, length, count);
+      }
     }
   }
 
-  private static void expandSlices(
-      byte[] input,
-      int inputStart,
-      long firstValue,
-      long mask,
-      long keptBits,
+  private static void repeatSlice(long value, byte[] output, int start, int length, int count) {
+    for (int i = 0, position = start; i < count; i++, position += length) {
+      LONGS.set(output, position, value);
+    }
+  }
+
+  private static void expandSlices(byte[] input, int inputStart, long firstValue, long mask, byte[] output, int start, int length, int count) {
+    int bitWidth = Long.bitCount(mask);
+    for (int i = 0, bit = 0, position = start; i < count; i++, bit += bitWidth, position += length) {
+      long bits = (long) LONGS.get(input, inputStart + (bit >>> 3)) >>> (bit & 7);
+      LONGS.set(output, position, firstValue ^ Long.expand(bits, mask));
+    }
+  }
+
+  /** Like {@link #expandSlices}, but keeps the {@code keptBits} of each output word. */
+private static void mergeSlices(byte[] input, int inputStart, long firstValue, long mask, long keptBits,
       byte[] output,
       int start,
       int length,
@@ -76,7 +89,7 @@ public final class FixedLengthStrings {
         i < count;
         i++, bit += bitWidth, position += length) {
       long bits = (long) LONGS.get(input, inputStart + (bit >>> 3)) >>> (bit & 7);
-      long kept = keptBits == 0 ? 0 : (long) LONGS.get(output, position) & keptBits;
+      long kept = (long) LONGS.get(output, position) & keptBits;
       LONGS.set(output, position, kept | (firstValue ^ Long.expand(bits, mask)));
     }
   }
