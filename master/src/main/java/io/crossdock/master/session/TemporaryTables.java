@@ -62,7 +62,7 @@ final class TemporaryTables {
     }
 
     boolean outlivesSession =
-        statement instanceof Statement.CreateView
+        (statement instanceof Statement.CreateView && !TemporarySchema.isCreationTarget(statement))
             || statement instanceof Statement.CreateMaterializedView
             || statement instanceof Statement.CreateSource
             || statement instanceof Statement.CreateSink

@@ -32,7 +32,7 @@ public record TemporarySchema(String name, String masterName, long masterIncarna
     return schemaName.equals(QualifiedName.TEMPORARY_SCHEMA) || NAME.matcher(schemaName).matches();
   }
 
-  /** Returns whether {@code statement} creates a temporary table. */
+  /** Returns whether {@code statement} creates a temporary table or view. */
   public static boolean isCreationTarget(Statement statement) {
     if (statement instanceof Statement.Explain explain) {
       return explain.isAnalyze() && isCreationTarget(explain.statement());
@@ -41,7 +41,8 @@ public record TemporarySchema(String name, String masterName, long masterIncarna
         switch (statement) {
           case Statement.CreateTable create -> create.name().schema();
           case Statement.CreateTableAs create -> create.name().schema();
-          default -> null;
+          case Statement.CreateView create -> create.name().schema();
+ default -> null;
         });
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.sql.conversion;
 
+import io.crossdock.execution.function.kernel.InfiniteDates;
 import com.google.common.primitives.Longs;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.ResolvedFunction;
@@ -158,7 +159,10 @@ final class Coercions {
     } else if (expression.type().equals(type)) {
       return expression;
     } else if (expression instanceof Literal literal && isUntyped(literal)) {
-      if (type.kind() != TypeKind.TEXT && Casts.isRelativeTime(literal.value().toString())) {
+      Literal infinity = InfiniteDates.parseLiteral(literal.value().toString(), type);
+      if (infinity != null) {
+        return infinity;
+      } else if (type.kind() != TypeKind.TEXT && Casts.isRelativeTime(literal.value().toString())) {
         return TypeCoercion.coerce(literal, type);
       }
       return literal.value().isNull()

@@ -1,5 +1,6 @@
 package io.crossdock.sql.conversion;
 
+import org.apache.calcite.rex.RexSubQuery;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -161,7 +162,9 @@ final class ExpressionConverter {
     }
     List<RexNode> operands = ((RexCall) node).getOperands();
     Construct construct = Objects.requireNonNull(AlgebraNodes.findConstruct(node));
-    if (SubqueryConverter.isSubquery(node)) {
+    if (construct == Form.DESCRIPTION) {
+      return ColumnDescriptions.describeQuery(context, ((RexSubQuery) operands.getFirst()).rel);
+    } else if (SubqueryConverter.isSubquery(node)) {
       return createSubqueryConverter().convertSubquery((RexCall) node);
     }
     return switch (construct) {
@@ -298,7 +301,7 @@ final class ExpressionConverter {
       case TRY ->
           convertTry(
               coercions.resolveUntyped(withoutMultiplier().convertExpression(operands.getFirst())));
-      case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, COLLATE, OPERAND ->
+      case QUERY, DESCRIPTION, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, COLLATE, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);
     };
   }

@@ -68,8 +68,8 @@ final class DefinitionParser {
     boolean isUser = cursor.isAt("user");
     boolean isTemporary = acceptTemporary();
     ObjectKind kind = parseObjectKind("CREATE");
-    if (isTemporary && kind != ObjectKind.TABLE) {
-      throw QueryException.createUnsupported("a temporary object other than a table");
+    if (isTemporary && kind != ObjectKind.TABLE && kind != ObjectKind.VIEW) {
+      throw QueryException.createUnsupported("a temporary object other than a table or view");
     }
     if (orReplace
         && kind != ObjectKind.VIEW
@@ -94,7 +94,7 @@ final class DefinitionParser {
         }
         ParsedQuery query = parseDefiningQuery(columnNames);
         cursor.refuseTokens("with", "check", "option");
-        yield new Statement.CreateView(name, orReplace, query);
+        yield new Statement.CreateView(isTemporary ? toTemporaryName(name) : name, orReplace, query);
       }
       case MATERIALIZED_VIEW -> {
         List<String> columnNames = cursor.parseColumnNames();
@@ -150,7 +150,7 @@ final class DefinitionParser {
     if (name.schema() != null && !name.schema().equals(QualifiedName.TEMPORARY_SCHEMA)) {
       throw new QueryException(
           SqlState.INVALID_TABLE_DEFINITION,
-          "cannot create a temporary table in schema \"%s\"".formatted(name.schema()));
+          "cannot create a temporary relation in schema \"%s\"".formatted(name.schema()));
     }
     return new QualifiedName(QualifiedName.TEMPORARY_SCHEMA, name.name());
   }

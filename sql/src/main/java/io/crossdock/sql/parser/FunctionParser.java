@@ -98,6 +98,8 @@ final class FunctionParser {
     cursor.calledNames.add(new QualifiedName(null, name));
     if (name.equals("exists")) {
       return createCall(Form.EXISTS, cursor.expressionParser.parseSubquery());
+    } else if (name.equals("crossdock_describe")) {
+      return createCall(Form.DESCRIPTION, cursor.expressionParser.parseSubquery());
     }
     cursor.expectTokens("(");
     SqlNode call =

@@ -281,13 +281,10 @@ final class StatementParser {
       throw QueryException.createUnsupported("DISCARD other than DISCARD ALL");
     } else if (cursor.acceptTokens("reset")) {
       return new Statement.SetVariable(parseVariableName(), null, false);
-    } else if (cursor.acceptTokens("show", "create", "table")) {
-      QualifiedName name = cursor.parseQualifiedName();
-      String prefix =
-          name.schema() == null ? "" : QualifiedName.quoteIdentifier(name.schema()) + ".";
-      return new Statement.Query(
-          new ParsedQuery(
-              "TABLE " + prefix + QualifiedName.quoteIdentifier(name.name() + "$definition")));
+    } else if (cursor.acceptTokens("show", "create")) {
+      return new DescriptionParser(cursor, this).parseShowCreate();
+    } else if (cursor.acceptTokens("describe") || cursor.acceptTokens("desc")) {
+      return new DescriptionParser(cursor, this).parseDescribe();
     } else if (cursor.acceptTokens("show")) {
       return new Statement.ShowVariable(parseVariableName());
     } else if (cursor.acceptTokens("deallocate")) {

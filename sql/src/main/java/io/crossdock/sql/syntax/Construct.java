@@ -41,7 +41,9 @@ public sealed interface Construct {
     EXISTS,
     SCALAR_SUBQUERY,
     ARRAY_SUBQUERY,
-    /** The keyword DEFAULT in the VALUES of an INSERT. */
+    /** The name and type of each column of its subquery, which does not run. */
+ DESCRIPTION,
+ /** The keyword DEFAULT in the VALUES of an INSERT. */
     DEFAULT,
     /** The position of a row among those of the set-returning functions of its select list. */
     ORDINALITY,

@@ -1,5 +1,9 @@
 package io.crossdock.sql.syntax;
 
+import io.crossdock.plan.table.TypeModifier;
+import io.crossdock.sql.QualifiedName;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.TypeKind;
 
@@ -47,5 +51,21 @@ public record TypeName(String name, DataType type, int modifier) {
 
   public boolean hasModifier() {
     return modifier != NO_MODIFIER;
+  }
+
+  /** Returns the type as CREATE TABLE declares it. */
+  public static String formatDeclaration(DataType type, @Nullable TypeModifier modifier) {
+    if (modifier != null && !modifier.hasInferredScale() && !modifier.isPaddedLength() && !type.isNested()) {
+      return modifier.toString();
+    }
+    return switch (type.kind()) {
+      case ARRAY -> formatDeclaration(type.getElementType(), null) + "[]";
+      case ROW ->
+          type.fields().stream()
+              .map(field -> QualifiedName.quoteIdentifier(field.name()) + " " + formatDeclaration(field.type(), null))
+              .collect(Collectors.joining(", ", "row(", ")"));
+      case NUMERIC -> type.precision() == 0 ? "numeric" : type.toString();
+      default -> type.isBpchar() ? "bpchar" : type.toString();
+    };
   }
 }

@@ -105,7 +105,7 @@ public final class DateTimeFunctions {
       age.addRowFunction("%1$s, %1$s? -> interval".formatted(type), DateTimeFunctions::computeAge);
     }
     FunctionTable.Definition isFinite =
-        table.define("isfinite", "False for the `infinity` and `-infinity` of a Parquet file.");
+        table.define("isfinite", "False for `infinity` and `-infinity`.");
     for (String type : List.of("timestamptz", "timestamp", "date")) {
       isFinite.addRowFunction(
           type + " -> boolean",

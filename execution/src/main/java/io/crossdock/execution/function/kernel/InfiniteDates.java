@@ -1,5 +1,8 @@
 package io.crossdock.execution.function.kernel;
 
+import com.google.common.base.Ascii;
+import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
@@ -21,6 +24,19 @@ public final class InfiniteDates {
     return type.kind() == TypeKind.DATE
         || type.kind() == TypeKind.TIMESTAMP
         || type.kind() == TypeKind.TIMESTAMPTZ;
+  }
+
+  /** Returns the infinite value of {@code type} that the SQL literal {@code text} denotes, if any. */
+  public static Expression.@Nullable Literal parseLiteral(String text, DataType type) {
+    if (!canBeInfinite(type)) {
+      return null;
+    }
+    long maxValue = type.kind() == TypeKind.DATE ? Integer.MAX_VALUE : Long.MAX_VALUE;
+    return switch (Ascii.toLowerCase(text.strip())) {
+      case "infinity", "+infinity" -> Expression.Literal.ofLong(type, maxValue);
+      case "-infinity" -> Expression.Literal.ofLong(type, -maxValue);
+      default -> null;
+    };
   }
 
   /** Requires a vector of dates or timestamps. */

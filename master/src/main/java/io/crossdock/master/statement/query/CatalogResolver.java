@@ -169,7 +169,8 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
             }
             return bindRelation(name, null, relation);
           })
-          .or(() -> TableListing.findByName(name.name()).map(kind -> buildListing(name, kind)));
+          .or(() -> TableListing.findByName(name.name()).map(kind -> buildListing(name, kind)))
+.or(() -> findFunctionDefinition(name));
     }
     addUnversionedInput("the system table " + name.name());
     SystemCatalog catalog = scope.services().systemCatalog();
@@ -184,6 +185,15 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
                         scope.services().context().log().getLocalSnapshot(),
                         sessionUserName)
                     ::readTable));
+  }
+
+  private Optional<Rows> findFunctionDefinition(QualifiedName name) {
+    if (!name.name().endsWith(ObjectDefinitions.FUNCTION_SUFFIX)) {
+      return Optional.empty();
+    }
+    addUnversionedInput("the definition of a function");
+    String functionName = name.name().substring(0, name.name().lastIndexOf(ObjectDefinitions.FUNCTION_SUFFIX));
+    return Optional.of(ObjectDefinitions.describeFunction(new QualifiedName(name.schema(), functionName), this));
   }
 
   private Rows buildListing(QualifiedName name, TableListing kind) {

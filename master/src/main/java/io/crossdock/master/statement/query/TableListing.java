@@ -24,7 +24,7 @@ enum TableListing {
   SNAPSHOTS,
   FILES,
   PARTITIONS,
-  /** The result of SHOW CREATE TABLE. */
+  /** The result of SHOW CREATE, also for a view. */
   DEFINITION;
 
   static Optional<TableListing> findByName(String name) {
@@ -36,7 +36,7 @@ enum TableListing {
   }
 
   Rows buildRows(Relation table, StatementScope scope) {
-    if (table.metadataLocation() == null) {
+    if (table.metadataLocation() == null && this != DEFINITION) {
       table.checkKind(Relation.Kind.TABLE);
     }
     return switch (this) {
@@ -58,11 +58,7 @@ enum TableListing {
                       buildRow(
                           partition, new LongValue(partition.files().size()), partition.files()))
                   .toList());
-      case DEFINITION ->
-          new Rows(
-              List.of(new DataType.Field("definition", DataType.TEXT)),
-              List.of(
-                  List.of(ScalarValue.ofText(formatDefinition(table, scope.loadTable(table))))));
+      case DEFINITION -> ObjectDefinitions.describeRelation(table, scope);
     };
   }
 
@@ -90,49 +86,4 @@ enum TableListing {
         new LongValue(files.stream().mapToLong(DataFileInfo::sizeBytes).sum()));
   }
 
-  private static String formatDefinition(Relation table, IcebergTable version) {
-    String columns =
-        version.getColumns().stream()
-            .map(column ->
-                "  %s %s%s"
-                    .formatted(
-                        quoteIdentifier(column.name()),
-                        formatType(column),
-                        column.nullable() ? "" : " NOT NULL"))
-            .collect(Collectors.joining(",\n"));
-    String options =
-        new TreeMap<>(version.getOptions())
-            .entrySet().stream()
-                .map(option ->
-                    "%s = '%s'".formatted(option.getKey(), option.getValue().replace("'", "''")))
-                .collect(Collectors.joining(", "));
-    return "CREATE TABLE %s.%s (\n%s\n)%s"
-        .formatted(
-            quoteIdentifier(table.schemaName()),
-            quoteIdentifier(table.name()),
-            columns,
-            options.isEmpty() ? "" : " WITH (" + options + ")");
-  }
-
-  private static String formatType(TableColumn column) {
-    TypeModifier modifier = column.modifier();
-    return modifier == null
-            || modifier.hasInferredScale()
-            || modifier.isPaddedLength()
-            || column.type().isNested()
-        ? formatType(column.type())
-        : modifier.toString();
-  }
-
-  private static String formatType(DataType type) {
-    return switch (type.kind()) {
-      case ARRAY -> formatType(type.getElementType()) + "[]";
-      case ROW ->
-          type.fields().stream()
-              .map(field -> quoteIdentifier(field.name()) + " " + formatType(field.type()))
-              .collect(Collectors.joining(", ", "row(", ")"));
-      case NUMERIC -> type.precision() == 0 ? "numeric" : type.toString();
-      default -> type.isBpchar() ? "bpchar" : type.toString();
-    };
-  }
 }
