@@ -42,7 +42,7 @@ public record TemporarySchema(String name, String masterName, long masterIncarna
           case Statement.CreateTable create -> create.name().schema();
           case Statement.CreateTableAs create -> create.name().schema();
           case Statement.CreateView create -> create.name().schema();
- default -> null;
+          default -> null;
         });
   }
 

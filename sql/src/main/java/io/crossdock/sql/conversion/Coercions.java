@@ -1,6 +1,5 @@
 package io.crossdock.sql.conversion;
 
-import io.crossdock.execution.function.kernel.InfiniteDates;
 import com.google.common.primitives.Longs;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.ResolvedFunction;
@@ -8,6 +7,7 @@ import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.execution.function.kernel.InfiniteDates;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;

@@ -1,6 +1,5 @@
 package io.crossdock.sql.conversion;
 
-import org.apache.calcite.rex.RexSubQuery;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -33,6 +32,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexSubQuery;
 import org.jspecify.annotations.Nullable;
 
 /**

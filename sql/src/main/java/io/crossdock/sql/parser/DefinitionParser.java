@@ -94,7 +94,8 @@ final class DefinitionParser {
         }
         ParsedQuery query = parseDefiningQuery(columnNames);
         cursor.refuseTokens("with", "check", "option");
-        yield new Statement.CreateView(isTemporary ? toTemporaryName(name) : name, orReplace, query);
+        yield new Statement.CreateView(
+            isTemporary ? toTemporaryName(name) : name, orReplace, query);
       }
       case MATERIALIZED_VIEW -> {
         List<String> columnNames = cursor.parseColumnNames();

@@ -1,11 +1,15 @@
 package io.crossdock.sql.parser;
 
-import io.crossdock.vector.QueryException;
 import com.google.common.base.Ascii;
-import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
-/** Parses DESCRIBE and SHOW CREATE into queries, which resolve names and check privileges as any other. */
+import io.crossdock.vector.QueryException;
+
+/**
+ * Parses DESCRIBE and SHOW CREATE into queries, which resolve names and check privileges as any
+ * other.
+ */
 final class DescriptionParser {
   private final QueryGrammar cursor;
   private final StatementParser statementParser;
@@ -21,14 +25,20 @@ final class DescriptionParser {
             ? selectAll(cursor.parseQualifiedName(), "")
             : statementParser.parseQuery().sql();
     return new Statement.Query(
-        new ParsedQuery("SELECT * FROM unnest(crossdock_describe(%s)) AS columns (column_name, column_type)".formatted(query)));
+        new ParsedQuery(
+            "SELECT * FROM unnest(crossdock_describe(%s)) AS columns (column_name, column_type)"
+                .formatted(query)));
   }
 
   Statement parseShowCreate() throws ParseException {
     if (cursor.acceptTokens("function")) {
-      return new Statement.Query(new ParsedQuery(selectAll(cursor.parseQualifiedName(), "$function")));
-    } else if (cursor.acceptTokens("table") || cursor.acceptTokens("view") || cursor.acceptTokens("materialized", "view")) {
-      return new Statement.Query(new ParsedQuery(selectAll(cursor.parseQualifiedName(), "$definition")));
+      return new Statement.Query(
+          new ParsedQuery(selectAll(cursor.parseQualifiedName(), "$function")));
+    } else if (cursor.acceptTokens("table")
+        || cursor.acceptTokens("view")
+        || cursor.acceptTokens("materialized", "view")) {
+      return new Statement.Query(
+          new ParsedQuery(selectAll(cursor.parseQualifiedName(), "$definition")));
     }
     throw QueryException.createUnsupported("SHOW CREATE " + Ascii.toUpperCase(cursor.parseLabel()));
   }

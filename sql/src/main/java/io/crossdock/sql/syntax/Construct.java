@@ -42,8 +42,8 @@ public sealed interface Construct {
     SCALAR_SUBQUERY,
     ARRAY_SUBQUERY,
     /** The name and type of each column of its subquery, which does not run. */
- DESCRIPTION,
- /** The keyword DEFAULT in the VALUES of an INSERT. */
+    DESCRIPTION,
+    /** The keyword DEFAULT in the VALUES of an INSERT. */
     DEFAULT,
     /** The position of a row among those of the set-returning functions of its select list. */
     ORDINALITY,

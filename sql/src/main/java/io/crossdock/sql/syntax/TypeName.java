@@ -2,10 +2,10 @@ package io.crossdock.sql.syntax;
 
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.QualifiedName;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.TypeKind;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A type as it is written.
@@ -55,14 +55,20 @@ public record TypeName(String name, DataType type, int modifier) {
 
   /** Returns the type as CREATE TABLE declares it. */
   public static String formatDeclaration(DataType type, @Nullable TypeModifier modifier) {
-    if (modifier != null && !modifier.hasInferredScale() && !modifier.isPaddedLength() && !type.isNested()) {
+    if (modifier != null
+        && !modifier.hasInferredScale()
+        && !modifier.isPaddedLength()
+        && !type.isNested()) {
       return modifier.toString();
     }
     return switch (type.kind()) {
       case ARRAY -> formatDeclaration(type.getElementType(), null) + "[]";
       case ROW ->
           type.fields().stream()
-              .map(field -> QualifiedName.quoteIdentifier(field.name()) + " " + formatDeclaration(field.type(), null))
+              .map(field ->
+                  QualifiedName.quoteIdentifier(field.name())
+                      + " "
+                      + formatDeclaration(field.type(), null))
               .collect(Collectors.joining(", ", "row(", ")"));
       case NUMERIC -> type.precision() == 0 ? "numeric" : type.toString();
       default -> type.isBpchar() ? "bpchar" : type.toString();

@@ -1,7 +1,6 @@
 package io.crossdock.execution.function.kernel;
 
 import com.google.common.base.Ascii;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -11,6 +10,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.Dates;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the infinite dates and timestamps of Parquet files out of calendar arithmetic. */
 public final class InfiniteDates {
@@ -26,7 +26,9 @@ public final class InfiniteDates {
         || type.kind() == TypeKind.TIMESTAMPTZ;
   }
 
-  /** Returns the infinite value of {@code type} that the SQL literal {@code text} denotes, if any. */
+  /**
+   * Returns the infinite value of {@code type} that the SQL literal {@code text} denotes, if any.
+   */
   public static Expression.@Nullable Literal parseLiteral(String text, DataType type) {
     if (!canBeInfinite(type)) {
       return null;

@@ -170,7 +170,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
             return bindRelation(name, null, relation);
           })
           .or(() -> TableListing.findByName(name.name()).map(kind -> buildListing(name, kind)))
-.or(() -> findFunctionDefinition(name));
+          .or(() -> findFunctionDefinition(name));
     }
     addUnversionedInput("the system table " + name.name());
     SystemCatalog catalog = scope.services().systemCatalog();
@@ -192,8 +192,10 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
       return Optional.empty();
     }
     addUnversionedInput("the definition of a function");
-    String functionName = name.name().substring(0, name.name().lastIndexOf(ObjectDefinitions.FUNCTION_SUFFIX));
-    return Optional.of(ObjectDefinitions.describeFunction(new QualifiedName(name.schema(), functionName), this));
+    String functionName =
+        name.name().substring(0, name.name().lastIndexOf(ObjectDefinitions.FUNCTION_SUFFIX));
+    return Optional.of(
+        ObjectDefinitions.describeFunction(new QualifiedName(name.schema(), functionName), this));
   }
 
   private Rows buildListing(QualifiedName name, TableListing kind) {

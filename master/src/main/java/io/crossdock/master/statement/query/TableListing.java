@@ -1,22 +1,15 @@
 package io.crossdock.master.statement.query;
 
-import static io.crossdock.sql.QualifiedName.quoteIdentifier;
-
 import com.google.common.base.Ascii;
 import io.crossdock.catalog.DataFileInfo;
-import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableLayout;
 import io.crossdock.metastore.catalog.Relation;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.Relation.Rows;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.LongValue;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The relations {@code "table$suffix"}, which describe a table. */
@@ -85,5 +78,4 @@ enum TableListing {
         new LongValue(files.stream().mapToLong(DataFileInfo::countLiveRows).sum()),
         new LongValue(files.stream().mapToLong(DataFileInfo::sizeBytes).sum()));
   }
-
 }
