@@ -7,6 +7,7 @@ import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.execution.function.kernel.InfiniteDates;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
@@ -158,7 +159,10 @@ final class Coercions {
     } else if (expression.type().equals(type)) {
       return expression;
     } else if (expression instanceof Literal literal && isUntyped(literal)) {
-      if (type.kind() != TypeKind.TEXT && Casts.isRelativeTime(literal.value().toString())) {
+      Literal infinity = InfiniteDates.parseLiteral(literal.value().toString(), type);
+      if (infinity != null) {
+        return infinity;
+      } else if (type.kind() != TypeKind.TEXT && Casts.isRelativeTime(literal.value().toString())) {
         return TypeCoercion.coerce(literal, type);
       }
       return literal.value().isNull()
