@@ -58,15 +58,19 @@ final class BucketPruner {
     this.runValues = runValues;
   }
 
-  /** The bounds of the whole group decide most conjuncts, and only the others are tried per block. */
+  /**
+   * The bounds of the whole group decide most conjuncts, and only the others are tried per block.
+   */
   List<PlannedBlock> planBlocks(BucketIndex.Group group) {
     int blockCount = group.rowCounts().length;
     BitSet allConjuncts = new BitSet();
     allConjuncts.set(0, conjuncts.size());
-    BitSet groupConjuncts = findUnprovenConjuncts(allConjuncts, new BlockRange(group, 0, blockCount));
+    BitSet groupConjuncts =
+        findUnprovenConjuncts(allConjuncts, new BlockRange(group, 0, blockCount));
     List<PlannedBlock> blocks = new ArrayList<>();
     for (int block = 0; groupConjuncts != null && block < blockCount; block++) {
-      BitSet unproven = findUnprovenConjuncts(groupConjuncts, new BlockRange(group, block, block + 1));
+      BitSet unproven =
+          findUnprovenConjuncts(groupConjuncts, new BlockRange(group, block, block + 1));
       if (unproven != null) {
         blocks.add(new PlannedBlock(block, unproven));
       }
@@ -89,7 +93,10 @@ final class BucketPruner {
 
   /** Tries each value that the run column can have in the blocks. */
   private Match evaluateConjunct(Expression conjunct, BlockRange blocks) {
-    ChunkEncoder.Bounds runs = runColumnIndex < 0 ? new ChunkEncoder.Bounds(0, 0) : blocks.findBounds(storedIndexes[runColumnIndex]);
+    ChunkEncoder.Bounds runs =
+        runColumnIndex < 0
+            ? new ChunkEncoder.Bounds(0, 0)
+            : blocks.findBounds(storedIndexes[runColumnIndex]);
     Match match = evaluateConjunct(conjunct, blocks, (int) runs.min());
     for (int run = (int) runs.min() + 1; run <= runs.max() && match != Match.SOME; run++) {
       match = evaluateConjunct(conjunct, blocks, run) == match ? match : Match.SOME;
@@ -108,7 +115,9 @@ final class BucketPruner {
         });
   }
 
-  private static ColumnBounds toColumnBounds(ChunkEncoder.Bounds bounds) { long min = bounds.min(); long max = bounds.max();
+  private static ColumnBounds toColumnBounds(ChunkEncoder.Bounds bounds) {
+    long min = bounds.min();
+    long max = bounds.max();
     return min > max
         ? ColumnBounds.UNKNOWN
         : new ColumnBounds(

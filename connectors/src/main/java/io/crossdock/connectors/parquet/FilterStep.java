@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.join.KeySummary;
@@ -16,6 +15,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +29,9 @@ final class FilterStep {
   private static final int SAMPLE_ROW_COUNT = 2 * RowBatch.MAX_ROW_COUNT;
 
   /** After this many row groups without a pruned page, one of this many reads its page index. */
-private static final int PRUNING_RETRY_INTERVAL = 8;
+  private static final int PRUNING_RETRY_INTERVAL = 8;
 
-private interface RowTest {
+  private interface RowTest {
     int selectRows(RowBatch batch, int[] output);
   }
 
@@ -54,8 +54,8 @@ private interface RowTest {
   private long outputRowCount;
   private long elapsedNanos;
 
-/** The row groups since the last one in which the step pruned a page. */
-private final AtomicInteger unprunedRowGroupCount = new AtomicInteger();
+  /** The row groups since the last one in which the step pruned a page. */
+  private final AtomicInteger unprunedRowGroupCount = new AtomicInteger();
 
   private FilterStep(
       Expression predicate,
@@ -149,7 +149,9 @@ private final AtomicInteger unprunedRowGroupCount = new AtomicInteger();
    */
   boolean requestPagePruning() {
     int count = unprunedRowGroupCount.getAndIncrement();
-    return count < PRUNING_RETRY_INTERVAL || count % PRUNING_RETRY_INTERVAL == 0 || findBound() != null;
+    return count < PRUNING_RETRY_INTERVAL
+        || count % PRUNING_RETRY_INTERVAL == 0
+        || findBound() != null;
   }
 
   /** Thread-safe. */

@@ -114,22 +114,33 @@ final class RowGroupPlanner {
       }
     }
     plan.usedColumns.stream().forEach(index -> chooseSource(plan, index));
-    
-plan.readiness = testBloomFilters(plan).thenCompose(mayMatch -> {
- if (!mayMatch) { plan.blocks.clear(); }
- return mayMatch ? pruneAndReadPages(plan) : readPages(plan, PageIndex.EMPTY);
-});
-return plan;
-}
 
-private CompletableFuture<Void> pruneAndReadPages(RowGroupPlan plan) {
- List<FilterStep> pruningSteps = plan.steps.stream().filter(FilterStep::requestPagePruning).toList();
- if (!usesPageIndex(plan, pruningSteps)) { return readPages(plan, PageIndex.EMPTY); }
- return plan.file.loadPageIndex(loader).thenCompose(pageIndex -> {
-  if (pageIndex != PageIndex.EMPTY) { pruneBlocks(plan, pruningSteps, pageIndex); }
-  return readPages(plan, pageIndex);
- });
-}
+    plan.readiness =
+        testBloomFilters(plan)
+            .thenCompose(mayMatch -> {
+              if (!mayMatch) {
+                plan.blocks.clear();
+              }
+              return mayMatch ? pruneAndReadPages(plan) : readPages(plan, PageIndex.EMPTY);
+            });
+    return plan;
+  }
+
+  private CompletableFuture<Void> pruneAndReadPages(RowGroupPlan plan) {
+    List<FilterStep> pruningSteps =
+        plan.steps.stream().filter(FilterStep::requestPagePruning).toList();
+    if (!usesPageIndex(plan, pruningSteps)) {
+      return readPages(plan, PageIndex.EMPTY);
+    }
+    return plan.file
+        .loadPageIndex(loader)
+        .thenCompose(pageIndex -> {
+          if (pageIndex != PageIndex.EMPTY) {
+            pruneBlocks(plan, pruningSteps, pageIndex);
+          }
+          return readPages(plan, pageIndex);
+        });
+  }
 
   private boolean rejectsPath(FilterStep step, ScanFile file) {
     if (step.columnIndexes.length != 1
@@ -244,7 +255,9 @@ private CompletableFuture<Void> pruneAndReadPages(RowGroupPlan plan) {
                 ? MIN_REMOTE_PAGE_PRUNING_BYTES
                 : MIN_LOCAL_PAGE_PRUNING_BYTES)
         || plan.getBlockCount() < 2) {
-      return false; } for (FilterStep step : pruningSteps) {
+      return false;
+    }
+    for (FilterStep step : pruningSteps) {
       for (int index : step.columnIndexes) {
         LeafColumn leaf = plan.file.findLeaf(index);
         if (leaf != null && plan.rowGroup.chunks().get(leaf.index()).column_index_length > 0) {
@@ -255,7 +268,9 @@ private CompletableFuture<Void> pruneAndReadPages(RowGroupPlan plan) {
     return false;
   }
 
-  private void pruneBlocks(RowGroupPlan plan, List<FilterStep> pruningSteps, PageIndex pageIndex) { Map<Integer, @Nullable List<ColumnBounds>> blockBounds = new HashMap<>(); for (FilterStep step : pruningSteps) {
+  private void pruneBlocks(RowGroupPlan plan, List<FilterStep> pruningSteps, PageIndex pageIndex) {
+    Map<Integer, @Nullable List<ColumnBounds>> blockBounds = new HashMap<>();
+    for (FilterStep step : pruningSteps) {
       for (int index : step.columnIndexes) {
         LeafColumn leaf = plan.file.findLeaf(index);
         if (leaf != null && !blockBounds.containsKey(index)) {
@@ -271,7 +286,10 @@ private CompletableFuture<Void> pruneAndReadPages(RowGroupPlan plan) {
               List<ColumnBounds> bounds = blockBounds.get(index);
               return bounds == null ? ColumnBounds.UNKNOWN : bounds.get(block);
             });
-        if (match == Match.NONE) { plan.blocks.clear(block); step.recordPrunedPage(); }
+        if (match == Match.NONE) {
+          plan.blocks.clear(block);
+          step.recordPrunedPage();
+        }
       }
     }
   }

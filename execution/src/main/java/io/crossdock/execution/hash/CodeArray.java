@@ -24,11 +24,11 @@ final class CodeArray {
   private int usedLength;
 
   /** False once a row has repeated a code. */
-private boolean expectsUniqueCodes = true;
+  private boolean expectsUniqueCodes = true;
 
-/** Removes all entries and admits the codes below {@code codeCount}. */
+  /** Removes all entries and admits the codes below {@code codeCount}. */
   void reset(int codeCount) {
-expectsUniqueCodes = true;
+    expectsUniqueCodes = true;
     if (entries.length <= codeCount) {
       entries = new int[codeCount + 1];
     } else {

@@ -1,7 +1,7 @@
 package io.crossdock.execution.hash;
 
-import io.crossdock.vector.VectorHasher;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.function.LongToIntFunction;
 import jdk.incubator.vector.IntVector;
@@ -78,11 +78,11 @@ public final class PagedIndex {
   /** Returns true if a sample shows that most values are in the page of their predecessors. */
   public static boolean hasPageRuns(long[] values, int count) {
     int startCount = count - RUN_SAMPLE_DISTANCE;
-int matchCount = 0;
-for (int i = 0; startCount >= RUN_SAMPLE_COUNT && i < RUN_SAMPLE_COUNT; i++) {
-// Equally spaced samples of whole pages could all fall on page boundaries.
-int row = VectorHasher.getPartition(i * MULTIPLIER, startCount);
-long difference = values[row] ^ values[row + RUN_SAMPLE_DISTANCE];
+    int matchCount = 0;
+    for (int i = 0; startCount >= RUN_SAMPLE_COUNT && i < RUN_SAMPLE_COUNT; i++) {
+      // Equally spaced samples of whole pages could all fall on page boundaries.
+      int row = VectorHasher.getPartition(i * MULTIPLIER, startCount);
+      long difference = values[row] ^ values[row + RUN_SAMPLE_DISTANCE];
       matchCount += difference >>> PAGE_BITS == 0 ? 1 : 0;
     }
     return matchCount > RUN_SAMPLE_COUNT / 2;

@@ -25,12 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class HashJoinSource extends SequentialSource {
   private static final int PARTITION_COUNT = 16;
   private static final int MAX_DEPTH = 4;
-  
-/** A build may always allocate this many rows in advance. */
-private static final int MIN_PREALLOCATION_LIMIT = 1 << 18;
 
-/** Covers the widest fixed-width value, and a column's share of the index. */
-private static final int PREALLOCATED_BYTES_PER_VALUE = 32;
+  /** A build may always allocate this many rows in advance. */
+  private static final int MIN_PREALLOCATION_LIMIT = 1 << 18;
+
+  /** Covers the widest fixed-width value, and a column's share of the index. */
+  private static final int PREALLOCATED_BYTES_PER_VALUE = 32;
 
   /** Opens the probe side. */
   public interface ProbeFactory {
@@ -103,8 +103,8 @@ private static final int PREALLOCATED_BYTES_PER_VALUE = 32;
   /** Sizes the build side like that of the previous partition. Returns this source. */
   public HashJoinSource withPreviousRowCount(int rowCount) {
     long rowBytes = PREALLOCATED_BYTES_PER_VALUE * (join.right().getOutputColumns().size() + 1L);
-long rowLimit = Math.max(MIN_PREALLOCATION_LIMIT, context.getDirectTableBytes() / rowBytes);
-expectedRowCount = (int) (Math.min(rowLimit, rowCount) * 9 / 8);
+    long rowLimit = Math.max(MIN_PREALLOCATION_LIMIT, context.getDirectTableBytes() / rowBytes);
+    expectedRowCount = (int) (Math.min(rowLimit, rowCount) * 9 / 8);
     return this;
   }
 

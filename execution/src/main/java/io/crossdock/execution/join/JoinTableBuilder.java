@@ -43,7 +43,7 @@ public final class JoinTableBuilder implements AutoCloseable {
   private final OverflowPolicy policy;
   private final EvaluationContext context;
   private final int[] keyIndexes;
-private final boolean hasRangeCondition;
+  private final boolean hasRangeCondition;
   private final List<ValueRange> keyRanges = new ArrayList<>();
   private ColumnStore[] columns;
   private long[] valueScratch = new long[0];
@@ -63,7 +63,7 @@ private final boolean hasRangeCondition;
     this.memory = memory;
     this.policy = policy;
     keyIndexes = JoinSemantics.getBuildKeyIndexes(join);
-hasRangeCondition = RangeCondition.findCondition(join) != null;
+    hasRangeCondition = RangeCondition.findCondition(join) != null;
     join.keys().forEach(_ -> keyRanges.add(new ValueRange()));
     columns =
         join.right().getOutputTypes().stream().map(ColumnStore::new).toArray(ColumnStore[]::new);

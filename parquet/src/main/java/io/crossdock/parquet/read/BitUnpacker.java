@@ -1,10 +1,10 @@
 package io.crossdock.parquet.read;
 
-import java.util.stream.IntStream;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import io.crossdock.parquet.format.LittleEndian;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -19,13 +19,15 @@ public final class BitUnpacker {
   public static final int MAX_SINGLE_LOAD_BIT_WIDTH = 57;
 
   static final boolean USES_VECTORS = IntVector.SPECIES_PREFERRED.length() >= 8;
-  static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED.length() >= 16 ? IntVector.SPECIES_512 : IntVector.SPECIES_256;
+  static final VectorSpecies<Integer> INTS =
+      IntVector.SPECIES_PREFERRED.length() >= 16 ? IntVector.SPECIES_512 : IntVector.SPECIES_256;
   static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
   static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
   static final int INT_LANE_COUNT = INTS.length();
 
   /** Two vectors of indexes, which copy each lane of the low or high half to a 64-bit lane. */
-  static final int[] WIDENED_LANES = IntStream.range(0, 2 * INT_LANE_COUNT).map(lane -> lane / 2).toArray();
+  static final int[] WIDENED_LANES =
+      IntStream.range(0, 2 * INT_LANE_COUNT).map(lane -> lane / 2).toArray();
 
   /** The values of a vector start at a byte boundary only if it has at least eight lanes. */
   private static final boolean USES_LONG_VECTORS = LONGS.length() == Byte.SIZE;
@@ -110,9 +112,9 @@ public final class BitUnpacker {
     if (i > 0) {
       unpackLongVectors(input, offset, bitWidth, base, output, outputOffset, i);
     } else if (USES_VECTORS && bitWidth <= Integer.SIZE && count >= INT_LANE_COUNT) {
- i = count & -INT_LANE_COUNT;
- unpackNarrowLongVectors(input, offset, bitWidth, base, output, outputOffset, i);
-}
+      i = count & -INT_LANE_COUNT;
+      unpackNarrowLongVectors(input, offset, bitWidth, base, output, outputOffset, i);
+    }
     for (long bit = (long) i * bitWidth; i < count; i++, bit += bitWidth) {
       long value = loadBits(input, offset, bit);
       if (bitWidth > MAX_SINGLE_LOAD_BIT_WIDTH && (bit & 7) > 0) {
@@ -144,7 +146,14 @@ public final class BitUnpacker {
     }
   }
 
-  private static void unpackNarrowLongVectors(byte[] input, int offset, int bitWidth, long base, long[] output, int outputOffset, int count) {
+  private static void unpackNarrowLongVectors(
+      byte[] input,
+      int offset,
+      int bitWidth,
+      long base,
+      long[] output,
+      int outputOffset,
+      int count) {
     int[] layout = INT_LAYOUTS[bitWidth];
     IntVector lowIndexes = IntVector.fromArray(INTS, layout, 0);
     IntVector lowShifts = IntVector.fromArray(INTS, layout, INT_LANE_COUNT);
@@ -156,9 +165,23 @@ public final class BitUnpacker {
     int stride = INT_LANE_COUNT / Byte.SIZE * bitWidth;
     for (int i = 0, position = offset; i < count; i += INT_LANE_COUNT, position += stride) {
       IntVector words = ByteVector.fromArray(BYTES, input, position).reinterpretAsInts();
-      IntVector values = lowIndexes.selectFrom(words).lanewise(LSHR, lowShifts).or(highIndexes.selectFrom(words).lanewise(LSHL, highShifts));
-      lowLanes.selectFrom(values).reinterpretAsLongs().and(mask).add(base).intoArray(output, outputOffset + i);
-      highLanes.selectFrom(values).reinterpretAsLongs().and(mask).add(base).intoArray(output, outputOffset + i + INT_LANE_COUNT / 2);
+      IntVector values =
+          lowIndexes
+              .selectFrom(words)
+              .lanewise(LSHR, lowShifts)
+              .or(highIndexes.selectFrom(words).lanewise(LSHL, highShifts));
+      lowLanes
+          .selectFrom(values)
+          .reinterpretAsLongs()
+          .and(mask)
+          .add(base)
+          .intoArray(output, outputOffset + i);
+      highLanes
+          .selectFrom(values)
+          .reinterpretAsLongs()
+          .and(mask)
+          .add(base)
+          .intoArray(output, outputOffset + i + INT_LANE_COUNT / 2);
     }
   }
 

@@ -6,7 +6,6 @@ import io.crossdock.parquet.format.ParquetFormatException;
 final class DeltaDecoder {
   private static final int MAX_BLOCK_SIZE = 1 << 24;
 
-  
   private int miniblockCount;
   private int miniblockSize;
 
@@ -26,20 +25,21 @@ final class DeltaDecoder {
         int length = findRun(input, bitWidths, miniblock, count - index);
         int offset = takeRun(input, bitWidth, length);
         if (bitWidth <= Integer.SIZE) {
-          value = DeltaUnpacker.sumInts(input.bytes, offset, bitWidth, minDelta, value, output, index, length);
+          value =
+              DeltaUnpacker.sumInts(
+                  input.bytes, offset, bitWidth, minDelta, value, output, index, length);
         } else {
           // Some writers compute the deltas of 32-bit values in 64 bits.
           long[] wideDeltas = new long[length];
           BitUnpacker.unpackLongs(input.bytes, offset, bitWidth, minDelta, wideDeltas, 0, length);
           for (int i = 0; i < length; i++) {
             value += (int) wideDeltas[i];
-output[index + i] = value;
+            output[index + i] = value;
           }
         }
         index += length;
       }
     }
-    
   }
 
   void decodeLongs(ByteSource input, long[] output, int count) {
@@ -54,13 +54,13 @@ output[index + i] = value;
         int bitWidth = getBitWidth(input, bitWidths + miniblock);
         int length = findRun(input, bitWidths, miniblock, count - index);
         int offset = takeRun(input, bitWidth, length);
-        value = DeltaUnpacker.sumLongs(input.bytes, offset, bitWidth, minDelta, value, output, index, length);
+        value =
+            DeltaUnpacker.sumLongs(
+                input.bytes, offset, bitWidth, minDelta, value, output, index, length);
         index += length;
       }
     }
   }
-
-  
 
   /** Reads the block layout and returns the first value. */
   private long readHeader(ByteSource input, int expectedCount) {

@@ -1,9 +1,5 @@
 package io.crossdock.parquet.read;
 
-import jdk.incubator.vector.ByteVector;
-import java.util.Arrays;
-import jdk.incubator.vector.VectorOperators;
-import java.util.stream.IntStream;
 import static io.crossdock.parquet.read.BitUnpacker.BYTES;
 import static io.crossdock.parquet.read.BitUnpacker.INTS;
 import static io.crossdock.parquet.read.BitUnpacker.INT_LANE_COUNT;
@@ -11,9 +7,13 @@ import static io.crossdock.parquet.read.BitUnpacker.LONGS;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * Unpacks values like {@link BitUnpacker}, and writes their running sums, which wrap around. Both
@@ -51,7 +51,15 @@ final class DeltaUnpacker {
    * Unpacks {@code count} deltas of at most 32 bits, adds {@code base} to each, and sums them from
    * {@code initialSum}. Returns the last sum.
    */
-  static int sumInts(byte[] input, int offset, int bitWidth, int base, int initialSum, int[] output, int outputOffset, int count) {
+  static int sumInts(
+      byte[] input,
+      int offset,
+      int bitWidth,
+      int base,
+      int initialSum,
+      int[] output,
+      int outputOffset,
+      int count) {
     int vectorCount = BitUnpacker.USES_VECTORS ? count & -INT_LANE_COUNT : 0;
     int sum = initialSum;
     if (vectorCount > 0) {
@@ -67,14 +75,30 @@ final class DeltaUnpacker {
   }
 
   /** Like {@link #sumInts}, for deltas of at most 64 bits. */
-  static long sumLongs(byte[] input, int offset, int bitWidth, long base, long initialSum, long[] output, int outputOffset, int count) {
-    int vectorCount = BitUnpacker.USES_VECTORS && bitWidth <= MAX_NARROW_BIT_WIDTH ? count & -INT_LANE_COUNT : 0;
+  static long sumLongs(
+      byte[] input,
+      int offset,
+      int bitWidth,
+      long base,
+      long initialSum,
+      long[] output,
+      int outputOffset,
+      int count) {
+    int vectorCount =
+        BitUnpacker.USES_VECTORS && bitWidth <= MAX_NARROW_BIT_WIDTH ? count & -INT_LANE_COUNT : 0;
     long sum = initialSum;
     if (vectorCount > 0) {
       sumLongVectors(input, offset, bitWidth, base, sum, output, outputOffset, vectorCount);
       sum = output[outputOffset + vectorCount - 1];
     }
-    BitUnpacker.unpackLongs(input, offset + vectorCount / Byte.SIZE * bitWidth, bitWidth, base, output, outputOffset + vectorCount, count - vectorCount);
+    BitUnpacker.unpackLongs(
+        input,
+        offset + vectorCount / Byte.SIZE * bitWidth,
+        bitWidth,
+        base,
+        output,
+        outputOffset + vectorCount,
+        count - vectorCount);
     for (int i = outputOffset + vectorCount; i < outputOffset + count; i++) {
       sum += output[i];
       output[i] = sum;
@@ -82,7 +106,15 @@ final class DeltaUnpacker {
     return sum;
   }
 
-  private static void sumIntVectors(byte[] input, int offset, int bitWidth, int base, int initialSum, int[] output, int outputOffset, int count) {
+  private static void sumIntVectors(
+      byte[] input,
+      int offset,
+      int bitWidth,
+      int base,
+      int initialSum,
+      int[] output,
+      int outputOffset,
+      int count) {
     int[] layout = BitUnpacker.INT_LAYOUTS[bitWidth];
     IntVector lowIndexes = IntVector.fromArray(INTS, layout, 0);
     IntVector lowShifts = IntVector.fromArray(INTS, layout, INT_LANE_COUNT);
@@ -95,13 +127,18 @@ final class DeltaUnpacker {
     VectorMask<Integer> targets8 = sources8.compare(VectorOperators.GE, 0);
     VectorMask<Integer> targets16 = sources16.compare(VectorOperators.GE, 0);
     IntVector bases = IntVector.fromArray(INTS, INT_STEPS, 0).mul(base);
-IntVector lastLane = IntVector.broadcast(INTS, INT_LANE_COUNT - 1);
-IntVector carry = IntVector.broadcast(INTS, initialSum);
+    IntVector lastLane = IntVector.broadcast(INTS, INT_LANE_COUNT - 1);
+    IntVector carry = IntVector.broadcast(INTS, initialSum);
     int mask = (int) ((1L << bitWidth) - 1);
     int stride = INT_LANE_COUNT / Byte.SIZE * bitWidth;
     for (int i = 0, position = offset; i < count; i += INT_LANE_COUNT, position += stride) {
       IntVector words = ByteVector.fromArray(BYTES, input, position).reinterpretAsInts();
-      IntVector sums = lowIndexes.selectFrom(words).lanewise(LSHR, lowShifts).or(highIndexes.selectFrom(words).lanewise(LSHL, highShifts)).and(mask);
+      IntVector sums =
+          lowIndexes
+              .selectFrom(words)
+              .lanewise(LSHR, lowShifts)
+              .or(highIndexes.selectFrom(words).lanewise(LSHL, highShifts))
+              .and(mask);
       sums = sums.add(sums.reinterpretAsLongs().lanewise(LSHL, Integer.SIZE).reinterpretAsInts());
       sums = sums.add(sources4.selectFrom(sums), targets4);
       sums = sums.add(sources8.selectFrom(sums), targets8);
@@ -109,12 +146,20 @@ IntVector carry = IntVector.broadcast(INTS, initialSum);
         sums = sums.add(sources16.selectFrom(sums), targets16);
       }
       sums = sums.add(bases);
-sums.add(carry).intoArray(output, outputOffset + i);
-carry = carry.add(lastLane.selectFrom(sums));
+      sums.add(carry).intoArray(output, outputOffset + i);
+      carry = carry.add(lastLane.selectFrom(sums));
     }
   }
 
-  private static void sumLongVectors(byte[] input, int offset, int bitWidth, long base, long initialSum, long[] output, int outputOffset, int count) {
+  private static void sumLongVectors(
+      byte[] input,
+      int offset,
+      int bitWidth,
+      long base,
+      long initialSum,
+      long[] output,
+      int outputOffset,
+      int count) {
     int[] layout = BitUnpacker.INT_LAYOUTS[bitWidth];
     IntVector lowIndexes = IntVector.fromArray(INTS, layout, 0);
     IntVector lowShifts = IntVector.fromArray(INTS, layout, INT_LANE_COUNT);
@@ -127,27 +172,38 @@ carry = carry.add(lastLane.selectFrom(sums));
     VectorMask<Integer> targets8 = sources8.compare(VectorOperators.GE, 0);
     VectorMask<Integer> targets16 = sources16.compare(VectorOperators.GE, 0);
     IntVector lowLanes = IntVector.fromArray(INTS, BitUnpacker.WIDENED_LANES, 0);
-IntVector highLanes = IntVector.fromArray(INTS, BitUnpacker.WIDENED_LANES, INT_LANE_COUNT);
-IntVector lastLanes = IntVector.fromArray(INTS, LAST_LONG_LANES, 0);
-LongVector lowBases = LongVector.fromArray(LONGS, LONG_STEPS, 0).mul(base);
-LongVector highBases = LongVector.fromArray(LONGS, LONG_STEPS, INT_LANE_COUNT / 2).mul(base);
-LongVector carry = LongVector.broadcast(LONGS, initialSum);
+    IntVector highLanes = IntVector.fromArray(INTS, BitUnpacker.WIDENED_LANES, INT_LANE_COUNT);
+    IntVector lastLanes = IntVector.fromArray(INTS, LAST_LONG_LANES, 0);
+    LongVector lowBases = LongVector.fromArray(LONGS, LONG_STEPS, 0).mul(base);
+    LongVector highBases = LongVector.fromArray(LONGS, LONG_STEPS, INT_LANE_COUNT / 2).mul(base);
+    LongVector carry = LongVector.broadcast(LONGS, initialSum);
     int mask = (int) ((1L << bitWidth) - 1);
     int stride = INT_LANE_COUNT / Byte.SIZE * bitWidth;
     for (int i = 0, position = offset; i < count; i += INT_LANE_COUNT, position += stride) {
       IntVector words = ByteVector.fromArray(BYTES, input, position).reinterpretAsInts();
-      IntVector sums = lowIndexes.selectFrom(words).lanewise(LSHR, lowShifts).or(highIndexes.selectFrom(words).lanewise(LSHL, highShifts)).and(mask);
+      IntVector sums =
+          lowIndexes
+              .selectFrom(words)
+              .lanewise(LSHR, lowShifts)
+              .or(highIndexes.selectFrom(words).lanewise(LSHL, highShifts))
+              .and(mask);
       sums = sums.add(sums.reinterpretAsLongs().lanewise(LSHL, Integer.SIZE).reinterpretAsInts());
       sums = sums.add(sources4.selectFrom(sums), targets4);
       sums = sums.add(sources8.selectFrom(sums), targets8);
       if (INT_LANE_COUNT > 8) {
         sums = sums.add(sources16.selectFrom(sums), targets16);
       }
-      LongVector low = lowLanes.selectFrom(sums).reinterpretAsLongs().lanewise(LSHR, Integer.SIZE).add(lowBases);
-LongVector high = highLanes.selectFrom(sums).reinterpretAsLongs().lanewise(LSHR, Integer.SIZE).add(highBases);
-low.add(carry).intoArray(output, outputOffset + i);
-high.add(carry).intoArray(output, outputOffset + i + INT_LANE_COUNT / 2);
-carry = carry.add(lastLanes.selectFrom(high.reinterpretAsInts()).reinterpretAsLongs());
+      LongVector low =
+          lowLanes.selectFrom(sums).reinterpretAsLongs().lanewise(LSHR, Integer.SIZE).add(lowBases);
+      LongVector high =
+          highLanes
+              .selectFrom(sums)
+              .reinterpretAsLongs()
+              .lanewise(LSHR, Integer.SIZE)
+              .add(highBases);
+      low.add(carry).intoArray(output, outputOffset + i);
+      high.add(carry).intoArray(output, outputOffset + i + INT_LANE_COUNT / 2);
+      carry = carry.add(lastLanes.selectFrom(high.reinterpretAsInts()).reinterpretAsLongs());
     }
   }
 }

@@ -216,8 +216,12 @@ final class ValueConverter {
       int[] input = ints.getValues();
       long[] values = longs.getValues();
       // The JIT vectorizes each of these loops, but not their combination.
-for (int i = 0; i < count; i++) { values[i] = input[i]; }
-for (int i = 0; isUnsigned && i < count; i++) { values[i] &= 0xFFFFFFFFL; }
+      for (int i = 0; i < count; i++) {
+        values[i] = input[i];
+      }
+      for (int i = 0; isUnsigned && i < count; i++) {
+        values[i] &= 0xFFFFFFFFL;
+      }
     } else if (result instanceof Int128Vector wide) {
       for (int i = 0; i < count; i++) {
         long value = stored.getLong(i);

@@ -1,6 +1,5 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.vector.encoding.ZstdCodec;
 import io.crossdock.parquet.format.BloomFilter;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.PageCodec;
@@ -8,6 +7,7 @@ import io.crossdock.parquet.format.PlainValues;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.encoding.ByteSink;
+import io.crossdock.vector.encoding.ZstdCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -93,12 +93,14 @@ final class ChunkBuilder {
         body = buffers.rawPage;
       }
     }
-    if (codec == CompressionCodec.ZSTD && encoding == Encoding.RLE_DICTIONARY && body.getSize() > MAX_COMPRESSED_RATIO * buffers.rawPage.getSize()) {
- // The chunk keeps its codec for the dictionary, and for pages that follow if that gets full.
- body.clear();
- ZstdCodec.storeBytes(buffers.rawPage.getBytes(), 0, buffers.rawPage.getSize(), body);
-}
-int offset = dataPages.getSize();
+    if (codec == CompressionCodec.ZSTD
+        && encoding == Encoding.RLE_DICTIONARY
+        && body.getSize() > MAX_COMPRESSED_RATIO * buffers.rawPage.getSize()) {
+      // The chunk keeps its codec for the dictionary, and for pages that follow if that gets full.
+      body.clear();
+      ZstdCodec.storeBytes(buffers.rawPage.getBytes(), 0, buffers.rawPage.getSize(), body);
+    }
+    int offset = dataPages.getSize();
     writePage(
         new PageHeader(PageType.DATA_PAGE, 0, 0)
             .setData_page_header(

@@ -24,7 +24,8 @@ class DeltaUnpackerTest {
     }
   }
 
-  private static void assertKernels(byte[] input, int bitWidth, int count, long base, long initialSum) {
+  private static void assertKernels(
+      byte[] input, int bitWidth, int count, long base, long initialSum) {
     long[] expectedValues = new long[OUTPUT_OFFSET + count + 1];
     long[] expectedSums = new long[expectedValues.length];
     long sum = initialSum;
@@ -41,12 +42,27 @@ class DeltaUnpackerTest {
     long[] longs = new long[expectedValues.length];
     BitUnpacker.unpackLongs(input, INPUT_OFFSET, bitWidth, base, longs, OUTPUT_OFFSET, count);
     assertThat(longs).as("values of %d bits", bitWidth).isEqualTo(expectedValues);
-    assertThat(DeltaUnpacker.sumLongs(input, INPUT_OFFSET, bitWidth, base, initialSum, longs, OUTPUT_OFFSET, count)).isEqualTo(sum);
+    assertThat(
+            DeltaUnpacker.sumLongs(
+                input, INPUT_OFFSET, bitWidth, base, initialSum, longs, OUTPUT_OFFSET, count))
+        .isEqualTo(sum);
     assertThat(longs).as("64-bit sums of %d bits", bitWidth).isEqualTo(expectedSums);
     if (bitWidth <= Integer.SIZE) {
       int[] ints = new int[expectedValues.length];
-      assertThat(DeltaUnpacker.sumInts(input, INPUT_OFFSET, bitWidth, (int) base, (int) initialSum, ints, OUTPUT_OFFSET, count)).isEqualTo((int) sum);
-      assertThat(ints).as("32-bit sums of %d bits", bitWidth).isEqualTo(Arrays.stream(expectedSums).mapToInt(value -> (int) value).toArray());
+      assertThat(
+              DeltaUnpacker.sumInts(
+                  input,
+                  INPUT_OFFSET,
+                  bitWidth,
+                  (int) base,
+                  (int) initialSum,
+                  ints,
+                  OUTPUT_OFFSET,
+                  count))
+          .isEqualTo((int) sum);
+      assertThat(ints)
+          .as("32-bit sums of %d bits", bitWidth)
+          .isEqualTo(Arrays.stream(expectedSums).mapToInt(value -> (int) value).toArray());
     }
   }
 }

@@ -40,7 +40,8 @@ public final class FixedLengthStrings {
   }
 
   /** Consumes {@code count} strings of {@code input}, which wraps all of {@code inputBytes}. */
-  public static void decompressStrings(ByteBuffer input, byte[] inputBytes, int length, int count, ByteSink sink) {
+  public static void decompressStrings(
+      ByteBuffer input, byte[] inputBytes, int length, int count, ByteSink sink) {
     int start = sink.allocate((long) length * count);
     byte[] output = sink.getBytes();
     for (int offset = 0; offset < length; offset += SLICE_BYTES) {
@@ -55,7 +56,16 @@ public final class FixedLengthStrings {
       }
       // The next slice overwrites the eighth byte, but the last one reaches into the next string.
       if (length - offset <= SLICE_BYTES && offset > 0) {
-        mergeSlices(packed, inputStart, firstValue, mask, ~getSliceMask(length - offset), output, start + offset, length, count);
+        mergeSlices(
+            packed,
+            inputStart,
+            firstValue,
+            mask,
+            ~getSliceMask(length - offset),
+            output,
+            start + offset,
+            length,
+            count);
       } else if (mask == 0) {
         repeatSlice(firstValue, output, start + offset, length, count);
       } else {
@@ -70,16 +80,31 @@ public final class FixedLengthStrings {
     }
   }
 
-  private static void expandSlices(byte[] input, int inputStart, long firstValue, long mask, byte[] output, int start, int length, int count) {
+  private static void expandSlices(
+      byte[] input,
+      int inputStart,
+      long firstValue,
+      long mask,
+      byte[] output,
+      int start,
+      int length,
+      int count) {
     int bitWidth = Long.bitCount(mask);
-    for (int i = 0, bit = 0, position = start; i < count; i++, bit += bitWidth, position += length) {
+    for (int i = 0, bit = 0, position = start;
+        i < count;
+        i++, bit += bitWidth, position += length) {
       long bits = (long) LONGS.get(input, inputStart + (bit >>> 3)) >>> (bit & 7);
       LONGS.set(output, position, firstValue ^ Long.expand(bits, mask));
     }
   }
 
   /** Like {@link #expandSlices}, but keeps the {@code keptBits} of each output word. */
-private static void mergeSlices(byte[] input, int inputStart, long firstValue, long mask, long keptBits,
+  private static void mergeSlices(
+      byte[] input,
+      int inputStart,
+      long firstValue,
+      long mask,
+      long keptBits,
       byte[] output,
       int start,
       int length,

@@ -8,11 +8,11 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 public final class ZstdCodec {
   private static final int LEVEL = 1;
 
-/** The frame has no window descriptor, and a content size of 4 bytes. */
-private static final int SINGLE_SEGMENT_DESCRIPTOR = 0xA0;
+  /** The frame has no window descriptor, and a content size of 4 bytes. */
+  private static final int SINGLE_SEGMENT_DESCRIPTOR = 0xA0;
 
-private static final int MAX_BLOCK_BYTES = 128 << 10;
-private static final int BLOCK_HEADER_BITS = 24;
+  private static final int MAX_BLOCK_BYTES = 128 << 10;
+  private static final int BLOCK_HEADER_BITS = 24;
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
