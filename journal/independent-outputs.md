@@ -61,6 +61,17 @@ The backfill is still 33 times its batch query, and stores 450 MB for 1,000 grou
 
 The six fault scenarios reported no violation of a stream's promise with this design. Not measured: 1,000 views, a hot key beside another view, the CPU shares of two resource groups, and the gain of the size check below.
 
+## The 7 s of a statement
+
+A simulated job with 4 s for each write, restore and table commit showed it: a sink commits every 8 s, while a view of the same source is paused and resumed. The sink's first delay was 2 s, because it waited for half of its own duration
+for the resumed view, whose first checkpoint also restores. The view then ran out of phase, and each of its commits blocked the coordinator's thread for 4 s.
+
+Moving the commits to other threads would let two of them race for the job's progress record and its packs. The schedule was changed instead: a first checkpoint is awaited for 0.5 s only, and an unattached deployment
+takes its barriers and commits together with the attached ones, unless those are overdue. It pays with up to one more cycle of its own. In the simulation, with statements every 5, 14 and 29 s for 9 minutes,
+no commit of the sink is now more than 1 s late. The two changes were not measured apart.
+
+`RestartThrottle` is back for the statements that still restart a job, such as `ALTER SOURCE`. It should not have been deleted.
+
 ## What remains
 
 - `ALTER SOURCE`, and an output that connects or separates two jobs, still restart the job. So does a checkpoint's timeout, also of one deployment.

@@ -1,5 +1,7 @@
 package io.crossdock.streaming;
 
+import com.google.common.base.Ticker;
+import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataView;
@@ -85,6 +87,7 @@ public final class StreamManager implements StreamService {
   private final StreamSystemTables systemTables;
   private final GroupOffsetPublisher publisher;
   private final SchemaRecorder schemaRecorder;
+  private final RestartThrottle restartThrottle;
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -113,7 +116,7 @@ public final class StreamManager implements StreamService {
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
     schemaRecorder = new SchemaRecorder(context.log(), periodicInspector, cipher);
     publisher = new GroupOffsetPublisher(periodicInspector);
-
+    restartThrottle = new RestartThrottle(context.log(), Ticker.systemTicker());
     tables =
         new IcebergStreamTables(
             context.tableStore(),
@@ -164,6 +167,11 @@ public final class StreamManager implements StreamService {
   @Override
   public TopicInspector getTopicInspector() {
     return topics;
+  }
+
+  @Override
+  public RestartThrottle getRestartThrottle() {
+    return restartThrottle;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crossdock.streaming;
 
+import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.system.SystemTable;
@@ -34,6 +35,8 @@ public interface StreamService extends AutoCloseable {
   TopicInspector getTopicInspector();
 
   SchemaRecorder getSchemaRecorder();
+
+  RestartThrottle getRestartThrottle();
 
   /** Returns the definition of a relation of kind SOURCE. */
   SourceDefinition getSourceDefinition(MetadataView view, Relation source);

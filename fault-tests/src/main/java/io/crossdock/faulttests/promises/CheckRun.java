@@ -14,6 +14,9 @@ import java.util.stream.Collectors;
 final class CheckRun {
   private static final int MAX_PRINTED_VIOLATION_COUNT = 8;
 
+  /** Starts a line that explains a violation. The summary of a test run repeats such lines. */
+  static final String DETAIL_PREFIX = "VIOLATION DETAIL: ";
+
   /** Injects faults, records their intervals, and returns when all nodes are running again. */
   interface FaultSchedule {
     void injectFaults(Workload workload, History history) throws Exception;
@@ -39,6 +42,7 @@ final class CheckRun {
         workload.finishClients();
       } catch (TimeoutException | AssertionError exception) {
         violations.add(new Violation(Promise.AVAILABILITY, "no recovery: " + exception));
+        workload.describeStreams().forEach(line -> System.out.println(DETAIL_PREFIX + line));
       }
       List<Operation> operations = history.getOperations();
       violations.addAll(HistoryChecker.findViolations(operations, history.getFaults()));

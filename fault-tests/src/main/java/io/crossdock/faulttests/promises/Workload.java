@@ -42,6 +42,24 @@ final class Workload implements AutoCloseable {
    */
   private static final Duration LONG_DELAY = Duration.ofSeconds(2);
 
+  /** The outputs with the most suspicious first, and the latest checkpoints of their jobs. */
+  private static final List<String> DIAGNOSTIC_QUERIES =
+      List.of(
+          """
+          SELECT s.name || ' is ' || s.state || ', lag ' || coalesce(o.lag::text, 'unknown')
+            || coalesce(', unpublished ' || s.unpublished_checkpoints, '') || coalesce(', error: ' || coalesce(s.error, j.error), '')
+          FROM system.streams s LEFT JOIN system.jobs j ON j.job_id = s.job_id AND j.name = s.name
+          LEFT JOIN (SELECT view_name, sum(end_offset - committed_offset) AS lag FROM system.source_offsets GROUP BY 1) o
+            ON o.view_name = s.name
+          ORDER BY coalesce(s.error, j.error) IS NULL, coalesce(s.unpublished_checkpoints, 0) DESC, o.lag DESC\
+          """,
+          """
+          SELECT job_id || ' ' || state || ' checkpoint ' || checkpoint_id || ' in ' || duration_ms || ' ms'
+            || coalesce(', ' || round(extract(epoch FROM now() - completed_at)) || ' s ago', '') || coalesce(': ' || error, '')
+          FROM (SELECT DISTINCT ON (job_id, state) * FROM system.checkpoints ORDER BY job_id, state, checkpoint_id DESC) c
+          ORDER BY state DESC, job_id\
+          """);
+
   interface Action {
     void runAction() throws Exception;
   }
@@ -278,6 +296,20 @@ final class Workload implements AutoCloseable {
           "unread tables",
           () -> readTables(client) && readIsolationTables(client) ? List.of() : List.of("all"));
     }
+  }
+
+  /** Returns one line for each of {@link #DIAGNOSTIC_QUERIES}. */
+  List<String> describeStreams() {
+    List<String> lines = new ArrayList<>();
+    try (RecordingClient client = createClient()) {
+      for (String sql : DIAGNOSTIC_QUERIES) {
+        Operation read = client.executeSql(Kind.SETUP, "", sql);
+        lines.add(
+            (read.isSuccessful() ? String.join("; ", read.rows()) : read.formatSummary())
+                .replace(namePrefix, ""));
+      }
+    }
+    return lines;
   }
 
   /** Drops the streams, the schedule and the topic, which would otherwise keep running. */

@@ -163,6 +163,7 @@ enum FaultScenario {
                 injectFaults(new FaultInjector(cluster, workload, history, seed)));
     if (!isValid) {
       cluster.writeThreadDumps();
+      cluster.listStreamWarnings().forEach(line -> System.out.println(CheckRun.DETAIL_PREFIX + line));
     }
     return isValid;
   }

@@ -1,5 +1,7 @@
 package io.crossdock.faulttests.promises;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.Comparator;
 import static io.crossdock.faulttests.promises.IsolatedNode.runScript;
 import static java.util.stream.Collectors.joining;
 
@@ -33,6 +35,7 @@ final class IsolatedCluster {
   private static final int HTTP_PORT = 30_002;
   private static final int KAFKA_PORT = 30_003;
   private static final int S3_PORT = 30_004;
+  private static final int MAX_WARNING_COUNT = 20;
   private static final Path DATA_DIRECTORY = Path.of("/run/cluster");
   private static final String JVM_OPTIONS = "-Xmx384m -XX:ActiveProcessorCount=2 -XX:-UsePerfData";
 
@@ -144,6 +147,17 @@ final class IsolatedCluster {
         System.out.println(node + " has no thread dump: " + failure.getMessage());
       }
     }
+  }
+
+  /** Returns the last warnings of the stream coordinators and of failed threads, the latest first. */
+  List<String> listStreamWarnings() throws IOException {
+    List<String> warnings = new ArrayList<>();
+    for (IsolatedNode node : Stream.concat(masters.stream(), workers.stream()).toList()) {
+      Files.readAllLines(logDirectory.resolve(node + ".log"), ISO_8859_1).stream()
+          .filter(line -> line.matches("\\S+ (WARN +\\[stream-|ERROR .*Thread .* failed).*"))
+          .forEach(warnings::add);
+    }
+    return warnings.stream().sorted(Comparator.reverseOrder()).limit(MAX_WARNING_COUNT).toList();
   }
 
   private void waitForAllNodes() throws Exception {

@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.stream;
 
+import io.crossdock.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.testing.StreamFixture;
@@ -85,6 +86,32 @@ class IndependentOutputsTest {
     }
     fixture.waitForRows(
         "SELECT (TABLE total), count(*) FROM all_orders", "%1$d|%1$d".formatted(eventCount + 1));
+  }
+
+  @Test
+  @ExpectedFailure("the view whose reader is blocked")
+  void viewContinuesWhileItsReaderIsBlocked(@TempDir Path backupDirectory) throws Exception {
+    fixture.createSource("trips", 2, "v INTEGER");
+    Path tableDirectory = fixture.createTables("CREATE TABLE old_trips (v INTEGER)").getFirst();
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW trip_count AS SELECT count(*) AS n FROM trips",
+        "CREATE MATERIALIZED VIEW new_trips AS SELECT v FROM trips",
+        "CREATE MATERIALIZED VIEW all_trips AS SELECT v FROM new_trips UNION ALL SELECT v FROM old_trips");
+    fixture.waitUntilCommitted("trip_count", "new_trips", "all_trips");
+    fixture.executeSql("PAUSE JOB all_trips", "INSERT INTO old_trips VALUES (-1)");
+    try (BlockedFiles blocked = new BlockedFiles(backupDirectory)) {
+      blocked.blockFile(StreamFixture.listFiles(tableDirectory, ".parquet").getFirst());
+      fixture.executeSql("RESUME JOB all_trips");
+
+      // The view commits once more before it restarts together with its reader.
+      fixture.waitForCheckpoints("trip_count", 5);
+      fixture.sendValues("trips", 1);
+      fixture.waitForRows("TABLE trip_count", "1");
+      fixture.waitForCheckpoints("trip_count", 5);
+      assertThat(fixture.queryRows("TABLE new_trips"))
+          .as("the view whose reader is blocked")
+          .containsExactly("1");
+    }
   }
 
   @Test

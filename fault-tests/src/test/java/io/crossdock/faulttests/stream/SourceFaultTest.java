@@ -1,5 +1,8 @@
 package io.crossdock.faulttests.stream;
 
+import java.util.HashSet;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import static io.crossdock.testing.SqlAssertions.assertSqlError;
 import static io.crossdock.testing.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -241,13 +244,24 @@ class SourceFaultTest {
         ) h ON id = v
         """);
     AtomicInteger lastId = new AtomicInteger(1);
+
+    // By the id of an unsent event, the view's checkpoints that were seen after its change.
+    NavigableMap<Integer, Set<List<String>>> checkpointIds = new TreeMap<>();
     waitUntil(
         "the view has an event that followed a change",
         () -> {
           fixture.executeSql("INSERT INTO hubs VALUES (%d)".formatted(lastId.incrementAndGet()));
-          // The interval of the third checkpoint has begun after the change.
-          fixture.waitForCheckpoints("matched", 3);
-          fixture.sendValues(topic, lastId.get());
+          checkpointIds.put(lastId.get(), new HashSet<>());
+          // The plain view sets the rate of the changes, so that a load does not slow them.
+          fixture.waitForCheckpoints("totals", 3);
+          List<String> checkpointId =
+              fixture.queryRows(
+                  "SELECT max(checkpoint_id) FROM system.source_offsets WHERE view_name = 'matched'");
+          checkpointIds.values().forEach(ids -> ids.add(checkpointId));
+          // The interval of the third further checkpoint has begun after the change.
+          while (!checkpointIds.isEmpty() && checkpointIds.firstEntry().getValue().size() > 3) {
+            fixture.sendValues(topic, checkpointIds.pollFirstEntry().getKey());
+          }
           return queryLong("SELECT count(*) FROM matched") > 1;
         });
     fixture.assertRows("SELECT v FROM matched WHERE id IS NULL");

@@ -117,14 +117,16 @@ public sealed interface StreamCommand {
 
   /**
    * Publishes all batches of a Kafka sink that are in the log, except what Kafka already has. Sent
-   * only after the previous command's report.
+   * only after the previous command of the same attempt has finished.
    *
+   * @param attempt increases after a failure or timeout, and replaces the worker's publisher
    * @param publishedId the checkpoint of the last batch that has left the log, or 0
    */
   record PublishMessages(
       JobEpoch job,
       int deploymentNumber,
       String outputId,
+      int attempt,
       TopicTarget topic,
       EvaluationContext context,
       long publishedId,

@@ -182,13 +182,16 @@ public sealed interface StreamReport {
       DeploymentId deployment, long compactionId, List<WrittenFile> files, @Nullable String error)
       implements StreamReport {}
 
-  /** Kafka has committed all batches of a sink up to {@code checkpointId}. */
-  record MessagesPublished(DeploymentId deployment, String outputId, long checkpointId)
+  /**
+   * Follows each transaction of a sink. Kafka has all its batches up to {@code checkpointId}, and
+   * can have a part of the next.
+   */
+  record MessagesPublished(DeploymentId deployment, String outputId, int attempt, long checkpointId)
       implements StreamReport {}
 
   /** A publication has failed, and can have taken effect in part. */
   record PublicationFailed(
-      DeploymentId deployment, String outputId, SqlState sqlState, String message)
+      DeploymentId deployment, String outputId, int attempt, SqlState sqlState, String message)
       implements StreamReport {}
 
   /**

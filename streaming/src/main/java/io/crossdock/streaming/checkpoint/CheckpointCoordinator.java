@@ -130,6 +130,7 @@ public final class CheckpointCoordinator {
   private @Nullable JobProgress progress;
   private @Nullable List<DeploymentStart> firstStarts;
   private long intervalMillis;
+  private long commitDurationMillis;
 
   /** The retention clock of the latest interval. It never goes back within an epoch. */
   private long retentionMicros;
@@ -312,7 +313,7 @@ public final class CheckpointCoordinator {
       deployments.applyChanges(nowMillis);
     }
     deployments.stopConnectedDeployments();
-    CheckpointSchedule schedule = CheckpointSchedule.compute(deployments.getAll(), nowMillis);
+    CheckpointSchedule schedule = computeSchedule(nowMillis);
     if (deployments.getAll().isEmpty()) {
       // The next epoch selects its workers for the new outputs.
       endEpoch();
@@ -330,8 +331,7 @@ public final class CheckpointCoordinator {
       }
       // A series of statements must not starve the checkpoints.
       if (state == State.RUNNING
-          && CheckpointSchedule.compute(deployments.getAll(), nowMillis).triggerMillis()
-              <= nowMillis) {
+          && computeSchedule(nowMillis).triggerMillis() <= nowMillis) {
         triggerCheckpoint();
       }
     } else if (schedule.triggerMillis() <= nowMillis) {
@@ -339,6 +339,10 @@ public final class CheckpointCoordinator {
     } else {
       deadlineMillis = Math.min(schedule.getDeadlineMillis(), deployments.getStartMillis());
     }
+  }
+
+  private CheckpointSchedule computeSchedule(long nowMillis) {
+    return CheckpointSchedule.compute(deployments.getAll(), commitDurationMillis, nowMillis);
   }
 
   private void handleTimeouts() {
@@ -450,12 +454,14 @@ public final class CheckpointCoordinator {
           restartTasks(failures.handleTaskFailure(failure, plan, getNowMillis()));
       case StreamReport.FilesCompacted result -> plan.compactions().recordResult(result);
       case StreamReport.MessagesPublished result -> {
-        plan.publications().recordSuccess(result);
-        history.setPublicationError(result.outputId(), null);
+        if (plan.publications().recordSuccess(result, getNowMillis())) {
+          history.setPublicationError(result.outputId(), null);
+        }
       }
       case StreamReport.PublicationFailed failure -> {
-        plan.publications().recordFailure(failure.outputId());
-        failures.handlePublicationFailure(failure).ifPresent(this::restartTasks);
+        if (plan.publications().recordFailure(failure)) {
+          failures.handlePublicationFailure(failure).ifPresent(this::restartTasks);
+        }
       }
       case StreamReport.KeyGroupBlocked blocked -> deployment.recordBlockedTask(blocked.task());
       case StreamReport.CheckpointProgressed progressed ->
@@ -512,7 +518,8 @@ public final class CheckpointCoordinator {
           "a checkpoint changes too many state files of a view; restore or lower its parallelism, or give the masters more memory:  "
               + e.getMessage());
     }
-    recordCompletion(statistics, summary.get(), getNowMillis() - acknowledgedMillis, isPartial);
+    commitDurationMillis = getNowMillis() - acknowledgedMillis;
+    recordCompletion(statistics, summary.get(), commitDurationMillis, isPartial);
     advancedOutputIds.forEach(history::recordOutputProgress);
     continueAfterCommit(acknowledged, statistics.getKeyGroups());
   }
@@ -598,7 +605,7 @@ public final class CheckpointCoordinator {
           || plan.needsRestart(log.getLocalSnapshot())) {
         deployments.stopDeployment(deployment);
       } else if (!abortStalledRewrites(plan)) {
-        deployments.startPublications(deployment);
+        deployments.startPublications(deployment, getNowMillis());
         StreamCommand compaction =
             plan.compactions().planAfterCommit(checkpoint, compactionCount < plan.workers().size());
         if (compaction != null) {

@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * When the deployments of a job get a barrier, and when they commit. Those that are about equally
  * fast do both together, so they stay at equal offsets and share one log entry. They wait long only
- * for an {@linkplain Attachment attached} one. See journal/independent-outputs.md.
+ * for an {@linkplain Attachment attached} one. The others follow the barriers and commits of the
+ * attached ones, because a commit of their own would occupy the coordinator. See journal/independent-outputs.md.
  *
  * @param triggerMillis the monotonic time at which the idle deployments get a barrier
  * @param commitMillis that at which the acknowledged ones commit
@@ -40,10 +41,14 @@ record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMil
       if (readyMillis == Long.MAX_VALUE) {
         return readyMillis;
       }
-      long waitEndMillis = readyMillis + Math.max(WAIT_MILLIS, durationMillis / 2);
       long endMillis = readyMillis;
       for (RunningDeployment deployment : pending) {
         long expectedMillis = deployment.getTriggerMillis() + deployment.getLastDurationMillis();
+
+        // A first checkpoint includes a restore, so the durations of the others do not predict it.
+        boolean isRestoring = hasAttached && deployment.isInFirstCheckpoint();
+        long waitEndMillis =
+            readyMillis + (isRestoring ? WAIT_MILLIS : getWaitMillis(durationMillis));
         if (hasAttached && deployment.isAttached()) {
           endMillis =
               Math.max(
@@ -51,6 +56,10 @@ record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMil
                   readyMillis
                       + getFreeDelayMillis(durationMillis)
                       + deployment.getAttachment().getBudgetMillis());
+        } else if (deployment.isAttached()) {
+          endMillis =
+              Math.max(
+                  endMillis, expectedMillis + getWaitMillis(deployment.getLastDurationMillis()));
         } else if (expectedMillis <= waitEndMillis
             && (!deployment.isLagging() || nowMillis < expectedMillis)) {
           endMillis = Math.max(endMillis, waitEndMillis);
@@ -60,7 +69,8 @@ record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMil
     }
   }
 
-  static CheckpointSchedule compute(Collection<RunningDeployment> deployments, long nowMillis) {
+  /** {@code commitDurationMillis} is the time for which the last commit blocked the coordinator. */
+  static CheckpointSchedule compute(Collection<RunningDeployment> deployments, long commitDurationMillis, long nowMillis) {
     ReadySet idle = new ReadySet();
     ReadySet acknowledged = new ReadySet();
     List<RunningDeployment> pending = new ArrayList<>();
@@ -83,9 +93,14 @@ record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMil
         timeoutMillis = Math.min(timeoutMillis, deployment.getTimeoutMillis());
       }
     }
+    long triggerMillis = idle.findEndMillis(pending, nowMillis);
+    boolean yieldsToBarrier =
+        idle.hasAttached
+            && !acknowledged.hasAttached
+            && Math.max(nowMillis, triggerMillis) + WAIT_MILLIS < nowMillis + commitDurationMillis;
     return new CheckpointSchedule(
-        idle.findEndMillis(pending, nowMillis),
-        acknowledged.findEndMillis(pending, nowMillis),
+        triggerMillis,
+        yieldsToBarrier ? Long.MAX_VALUE : acknowledged.findEndMillis(pending, nowMillis),
         timeoutMillis);
   }
 
@@ -111,6 +126,10 @@ record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMil
 
   long getDeadlineMillis() {
     return Math.min(timeoutMillis, Math.min(triggerMillis, commitMillis));
+  }
+
+  private static long getWaitMillis(long durationMillis) {
+    return Math.max(WAIT_MILLIS, durationMillis / 2);
   }
 
   private static long getFreeDelayMillis(long durationMillis) {

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Deployments {
   private static final Logger LOGGER = LoggerFactory.getLogger(Deployments.class);
+  private static final String STALL_ERROR = "a worker has not committed a Kafka transaction in time";
 
   private final JobEpoch job;
   private final MetadataLog log;
@@ -235,7 +236,7 @@ final class Deployments {
               job, commands.stream().map(parts -> parts.get(workerIndex)).toList()));
     }
     for (List<StreamCommand.Deploy> parts : commands) {
-      startPublications(requireNonNull(find(parts.getFirst().id())));
+      startPublications(requireNonNull(find(parts.getFirst().id())), nowMillis);
     }
     history.recordDeployment(
         workers.size()
@@ -260,9 +261,13 @@ final class Deployments {
                         .isPresent());
   }
 
-  void startPublications(RunningDeployment deployment) {
+  void startPublications(RunningDeployment deployment, long nowMillis) {
     Deployment plan = deployment.getPlan();
-    plan.publications().startPublications(plan.id(), log.getLocalSnapshot(), workers, sender);
+    for (String outputId : plan.publications().endStalledAttempts(nowMillis)) {
+      LOGGER.warn("Stream job {} will publish output {} again: {}", job, outputId, STALL_ERROR);
+      history.setPublicationError(outputId, STALL_ERROR);
+    }
+    plan.publications().startPublications(plan.id(), log.getLocalSnapshot(), workers, sender, nowMillis);
   }
 
   /**

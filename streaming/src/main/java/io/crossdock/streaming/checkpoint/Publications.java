@@ -1,5 +1,8 @@
 package io.crossdock.streaming.checkpoint;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -25,8 +28,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Schedules the publication of the committed messages of the Kafka sinks of one deployment. A sink
- * has one publication at a time. No checkpoint waits for it, and one that fails is repeated on the
- * next worker. Not thread-safe.
+ * has one publication at a time. No checkpoint waits for it, and one that fails or stalls is repeated on the
+ * next worker, whose producer fences the previous one. Not thread-safe.
  */
 final class Publications {
   /**
@@ -35,17 +38,33 @@ final class Publications {
    */
   private static final int MAX_BATCH_COUNT = 128;
 
+  /** A publication has stalled after this time without a transaction. */
+  static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Each timeout doubles the next, because a large batch is sorted before its first message. */
+  private static final int MAX_TIMEOUT_DOUBLINGS = 7;
+
   private static final class Sink {
     final OutputSpec spec;
     final boolean isSuspended;
-    int workerNumber;
+    int attempt;
     long publishedId;
-    boolean isPublishing;
+
+    /** The last batch of the running publication, or null if none runs. */
+    @Nullable Long pendingId;
+
+    long startMillis;
+    long progressMillis;
+    int timeoutDoublings;
 
     Sink(OutputSpec spec, boolean isSuspended) {
       this.spec = spec;
       this.isSuspended = isSuspended;
-      workerNumber = spec.outputId().hashCode();
+    }
+
+    void endAttempt() {
+      attempt++;
+      pendingId = null;
     }
   }
 
@@ -114,22 +133,40 @@ final class Publications {
         });
   }
 
+  /** Gives up the publications that have stalled, and returns the ids of their outputs. */
+  List<String> endStalledAttempts(long nowMillis) {
+    List<String> outputIds = new ArrayList<>();
+    sinks.forEach((outputId, sink) -> {
+      if (sink.pendingId != null
+          && nowMillis - sink.progressMillis >= INITIAL_TIMEOUT.toMillis() << sink.timeoutDoublings) {
+        sink.timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, sink.timeoutDoublings + 1);
+        sink.endAttempt();
+        outputIds.add(outputId);
+      }
+    });
+    return outputIds;
+  }
+
   /** Starts a publication for each idle sink that has batches in {@code snapshot}. */
   void startPublications(
       DeploymentId deployment,
       MetadataSnapshot snapshot,
       List<NodeAddress> workers,
-      BiConsumer<NodeAddress, StreamCommand> sender) {
+      BiConsumer<NodeAddress, StreamCommand> sender,
+      long nowMillis) {
     sinks.forEach((outputId, sink) -> {
       List<MessageBatch> batches = Outbox.listBatches(snapshot, outputId);
-      if (!sink.isPublishing && !batches.isEmpty()) {
-        sink.isPublishing = true;
+      if (sink.pendingId == null && !batches.isEmpty()) {
+        sink.pendingId = batches.getLast().checkpointId();
+        sink.startMillis = nowMillis;
+        sink.progressMillis = nowMillis;
         sender.accept(
-            workers.get(Math.floorMod(sink.workerNumber, workers.size())),
+            selectWorker(deployment, sink, workers),
             new StreamCommand.PublishMessages(
                 deployment.job(),
                 deployment.number(),
                 outputId,
+                sink.attempt,
                 requireNonNull(sink.spec.topic()),
                 sink.spec.plan().context(),
                 Outbox.getPublishedId(snapshot, outputId),
@@ -138,15 +175,38 @@ final class Publications {
     });
   }
 
-  void recordSuccess(StreamReport.MessagesPublished report) {
+  /** Returns false for the report of an earlier attempt, which has no effect. */
+  boolean recordSuccess(StreamReport.MessagesPublished report, long nowMillis) {
     Sink sink = requireNonNull(sinks.get(report.outputId()));
-    sink.isPublishing = false;
-    sink.publishedId = report.checkpointId();
+    if (report.attempt() != sink.attempt) {
+      return false;
+    }
+    sink.progressMillis = nowMillis;
+    sink.publishedId = Math.max(sink.publishedId, report.checkpointId());
+    if (sink.pendingId != null && report.checkpointId() >= sink.pendingId) {
+      sink.pendingId = null;
+      if (nowMillis - sink.startMillis < INITIAL_TIMEOUT.toMillis() / 2) {
+        sink.timeoutDoublings = Math.max(0, sink.timeoutDoublings - 1);
+      }
+    }
+    return true;
   }
 
-  void recordFailure(String outputId) {
-    Sink sink = requireNonNull(sinks.get(outputId));
-    sink.isPublishing = false;
-    sink.workerNumber++;
+  /** Returns false for the report of an earlier attempt, whose producer has been fenced. */
+  boolean recordFailure(StreamReport.PublicationFailed report) {
+    Sink sink = requireNonNull(sinks.get(report.outputId()));
+    if (report.attempt() != sink.attempt) {
+      return false;
+    }
+    sink.endAttempt();
+    return true;
+  }
+
+  /** Each attempt and each restart takes the next worker, so that no worker alone fails a sink. */
+  private static NodeAddress selectWorker(
+      DeploymentId deployment, Sink sink, List<NodeAddress> workers) {
+    long number =
+        sink.spec.outputId().hashCode() + deployment.job().epoch() + deployment.number() + sink.attempt;
+    return workers.get(Math.floorMod(number, workers.size()));
   }
 }

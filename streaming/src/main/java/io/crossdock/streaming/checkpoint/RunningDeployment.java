@@ -50,6 +50,10 @@ final class RunningDeployment {
     return checkpoint.getId() == firstCheckpointId;
   }
 
+  boolean isInFirstCheckpoint() {
+    return pending != null && isFirstCheckpoint(pending);
+  }
+
   Deployment getPlan() {
     return plan;
   }

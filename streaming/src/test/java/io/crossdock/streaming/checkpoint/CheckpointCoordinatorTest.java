@@ -1,5 +1,12 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.OutputCounters;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.crossdock.protocol.stream.DeploymentId;
+import com.google.common.primitives.Longs;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -69,6 +76,16 @@ class CheckpointCoordinatorTest {
   private boolean hidesStateFiles;
 
   private boolean stallsSourceTask;
+
+  /** The time of the tasks' writes, of their restore, and of a commit's table metadata. */
+  private long storeLatencyMillis;
+
+  private long timerStartMillis;
+
+  /** By the time of their arrival. */
+  private final NavigableMap<Long, List<StreamReport>> delayedReports = new TreeMap<>();
+
+  private final Map<DeploymentId, Long> restoreEndMillis = new HashMap<>();
 
   /** Runs after each timer, before the reports are delivered. */
   private Runnable timerAction = () -> {};
@@ -183,6 +200,41 @@ class CheckpointCoordinatorTest {
     runFor(Duration.ofSeconds(6));
     assertThat(listCommitMillisAfter(START_MILLIS))
         .containsExactly(1000 + CheckpointSchedule.WAIT_MILLIS, 3000L, 5000L);
+  }
+
+  /** The periods give the statements every phase of the sink's checkpoints. */
+  @ParameterizedTest
+  @ValueSource(ints = {5_100, 13_700, 29_300})
+  void statementsOnAViewDelayASlowSinkByAtMostOneSecond(int periodMillis) {
+    storeLatencyMillis = 4000;
+    Map<Long, Long> commitMillisById = new TreeMap<>();
+    AtomicInteger statementCount = new AtomicInteger();
+    timerAction =
+        () -> {
+          if (nowMillis < 60_000) {
+            return;
+          }
+          log.readSnapshot()
+              .get(OutputCounters.KEYSPACE, "sink")
+              .ifPresent(counters -> commitMillisById.putIfAbsent(counters.nextCheckpointId(), nowMillis));
+          if (nowMillis - 60_000 >= (long) periodMillis * statementCount.get()) {
+            StreamOutput.Status status =
+                statementCount.getAndIncrement() % 2 == 0
+                    ? StreamOutput.Status.PAUSED
+                    : StreamOutput.Status.RUNNING;
+            log.update(transaction ->
+                transaction.put(
+                    StreamCatalog.OUTPUTS, "view", getOutput("view").withStatus(status, null)));
+          }
+        };
+    runFor(Duration.ofMinutes(10));
+    List<Long> commitMillis = List.copyOf(commitMillisById.values());
+    assertThat(commitMillis).hasSizeGreaterThan(55);
+    for (int index = 1; index < commitMillis.size(); index++) {
+      assertThat(commitMillis.get(index) - commitMillis.get(index - 1))
+          .as("the time before the sink's commit %d", index)
+          .isLessThanOrEqualTo(2 * storeLatencyMillis + 1000);
+    }
   }
 
   @Test
@@ -386,6 +438,8 @@ class CheckpointCoordinatorTest {
 
   /** The sink's table is prepared first. */
   private void injectTableFault() {
+    // The tables of a commit are written concurrently.
+    nowMillis = Math.max(nowMillis, timerStartMillis + storeLatencyMillis);
     if (hasBrokenSinkTable && getOutput("sink").isRunning()) {
       throw new IllegalArgumentException("the manifest cannot be written");
     }
@@ -430,7 +484,11 @@ class CheckpointCoordinatorTest {
 
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
           && nowMillis < endMillis) {
-        nowMillis = Math.min(endMillis, coordinator.getDeadlineMillis());
+        long reportMillis = delayedReports.isEmpty() ? endMillis : delayedReports.firstKey();
+        nowMillis =
+            Math.max(
+                nowMillis, Longs.min(endMillis, reportMillis, coordinator.getDeadlineMillis()));
+        timerStartMillis = nowMillis;
         workers.setRecordMillis(START_MILLIS + nowMillis + kafkaClockOffset.toMillis());
         coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
         timerAction.run();
@@ -447,6 +505,9 @@ class CheckpointCoordinatorTest {
           reports.add(
               new StreamReport.CheckpointProgressed(
                   reports.element().deployment(), new KeyGroupId("view", 1, 0)));
+        }
+        while (!delayedReports.isEmpty() && delayedReports.firstKey() <= nowMillis) {
+          reports.addAll(delayedReports.pollFirstEntry().getValue());
         }
         while (!reports.isEmpty()) {
           coordinator.handleEvent(new CheckpointCoordinator.ReportReceived(reports.remove()));
@@ -506,11 +567,21 @@ class CheckpointCoordinatorTest {
             .filter(deploy -> deploy.outputs().getFirst().spec().outputId().equals("view"))
             .forEach(deploy -> {
               viewStartMillis = nowMillis;
+              restoreEndMillis.put(deploy.id(), nowMillis + storeLatencyMillis);
               viewShares.add(deploy.outputs().getFirst().cpuShare());
               restoredViewClocks.add(deploy.interval().getNowMicros("view"));
             });
       }
-      workers.handleCommand(worker, command, reports::add);
+      workers.handleCommand(worker, command, this::receiveReport);
+    }
+
+    private void receiveReport(StreamReport report) {
+      if (storeLatencyMillis == 0) {
+        reports.add(report);
+        return;
+      }
+      long startMillis = Math.max(nowMillis, restoreEndMillis.getOrDefault(report.deployment(), 0L));
+      delayedReports.computeIfAbsent(startMillis + storeLatencyMillis, _ -> new ArrayList<>()).add(report);
     }
   }
 }

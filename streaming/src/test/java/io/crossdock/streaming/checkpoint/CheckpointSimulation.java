@@ -1,5 +1,7 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.Outbox;
+import io.crossdock.plan.stream.TopicTarget;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,7 +58,7 @@ import java.util.stream.LongStream;
 /**
  * Runs real coordinators and their log entries against simulated workers, under a seeded schedule
  * of faults: worker crashes, freezes, stalls and drains, task failures, full disks, failed and
- * ambiguous commits, duplicate reports, concurrent table writes, outputs that pause, lag or fail
+ * ambiguous commits, duplicate reports, publishers that hang or fail, concurrent table writes, outputs that pause, lag or fail
  * alone, and failovers after which the old master keeps running for a while.
  */
 final class CheckpointSimulation {
@@ -64,6 +66,7 @@ final class CheckpointSimulation {
   private static final long FAULT_PHASE_MILLIS = 60_000;
   private static final long END_MILLIS = FAULT_PHASE_MILLIS + 300_000;
   private static final List<String> OUTPUT_IDS = List.of("sink", "view");
+  private static final String KAFKA_SINK_ID = "topic";
 
   private record Action(long timeMillis, long sequence, Runnable body) {}
 
@@ -74,6 +77,7 @@ final class CheckpointSimulation {
   private final InMemoryMetadataLog store = new InMemoryMetadataLog();
   private final SimulatedTables tables = new SimulatedTables(this::injectTableFault);
   private final SimulatedWorkers workers = new SimulatedWorkers(tables, this::getLogEndOffset);
+  private final SimulatedTopic topic = new SimulatedTopic(tables);
   private final List<NodeAddress> addresses =
       IntStream.range(0, 4).mapToObj(i -> new NodeAddress("worker", i)).toList();
   private final Set<NodeAddress> liveWorkers = new LinkedHashSet<>(addresses);
@@ -88,6 +92,7 @@ final class CheckpointSimulation {
   private long verifiedIndex;
   private long viewLagEndMillis;
   private int viewFailureCount;
+  private int publicationFailureCount;
 
   CheckpointSimulation(long seed) {
     random = new Random(seed);
@@ -95,6 +100,7 @@ final class CheckpointSimulation {
 
   void run() {
     store.update(CheckpointSimulation::createJob);
+    store.update(CheckpointSimulation::createKafkaSink);
     for (long time = 0; time < FAULT_PHASE_MILLIS; time += 200 + random.nextInt(8000)) {
       schedule(time, this::injectFault);
     }
@@ -111,6 +117,7 @@ final class CheckpointSimulation {
       }
     }
     assertThat(isFullyCommitted()).as("every event is committed after the faults end").isTrue();
+    assertThat(topic.getEventIds()).as("the topic").doesNotHaveDuplicates();
     verifyNoFileLeaked();
   }
 
@@ -119,10 +126,23 @@ final class CheckpointSimulation {
   }
 
   private boolean isFullyCommitted() {
-    return OUTPUT_IDS.stream()
-        .allMatch(id ->
-            committedCounts.getOrDefault(id, 0)
-                == getLogEndOffset() * SimulatedWorkers.PARTITION_COUNT);
+    long eventCount = getLogEndOffset() * SimulatedWorkers.PARTITION_COUNT;
+    return topic.getEventIds().size() == eventCount
+        && OUTPUT_IDS.stream().allMatch(id -> committedCounts.getOrDefault(id, 0) == eventCount);
+  }
+
+  private static void createKafkaSink(MetadataTransaction transaction) {
+    StreamOutput output =
+        createOutput(
+            KAFKA_SINK_ID,
+            transaction.get(StreamCatalog.OUTPUTS, "sink").orElseThrow().spec().plan(),
+            Map.of(),
+            List.of());
+    SourceDefinition connection = transaction.get(StreamCatalog.SOURCES, JOB_ID).orElseThrow();
+    TopicTarget target = new TopicTarget(connection, "progress", "id", false, 1, List.of());
+    transaction.put(
+        StreamCatalog.OUTPUTS, KAFKA_SINK_ID, output.withSpec(output.spec().withTopic(target)));
+    putTable(transaction, KAFKA_SINK_ID);
   }
 
   static void createJob(MetadataTransaction transaction) {
@@ -142,19 +162,15 @@ final class CheckpointSimulation {
               id.equals("view") ? aggregation : null,
               new EvaluationContext(0, 0, "UTC", "test"));
       transaction.put(StreamCatalog.OUTPUTS, id, createOutput(id, plan, Map.of(), List.of()));
-      Relations.putRelation(
-          transaction,
-          new Relation(
-              id,
-              "public",
-              id,
-              Relation.Kind.TABLE,
-              "test",
-              id,
-              SimulatedTables.EMPTY_LOCATION,
-              null,
-              null));
+      putTable(transaction, id);
     }
+  }
+
+  private static void putTable(MetadataTransaction transaction, String id) {
+    Relations.putRelation(
+        transaction,
+        new Relation(
+            id, "public", id, Relation.Kind.TABLE, "test", id, SimulatedTables.EMPTY_LOCATION, null, null));
   }
 
   static BatchLedger createLedger(JobLease lease) {
@@ -364,8 +380,8 @@ final class CheckpointSimulation {
       assertThat(expectedIds.size())
           .isGreaterThanOrEqualTo(committedCounts.getOrDefault(outputId, 0));
       committedCounts.put(outputId, expectedIds.size());
-      assertThat(snapshot.get(StreamCatalog.OUTPUTS, outputId).orElseThrow().error()).isNull();
     }
+    snapshot.list(StreamCatalog.OUTPUTS).values().forEach(output -> assertThat(output.error()).isNull());
   }
 
   private void verifyNoFileLeaked() {
@@ -384,6 +400,7 @@ final class CheckpointSimulation {
     garbage.forEach(tables::deleteGarbage);
     MetadataSnapshot snapshot = store.readSnapshot();
     Set<String> referencedFiles = new HashSet<>(listSegments(snapshot));
+    Outbox.streamFiles(snapshot).forEach(referencedFiles::add);
     OUTPUT_IDS.forEach(outputId -> referencedFiles.addAll(listDataFiles(snapshot, outputId)));
     assertThat(tables.listStoredFiles()).isEqualTo(referencedFiles);
   }
@@ -494,7 +511,23 @@ final class CheckpointSimulation {
                 Math::max);
         schedule(
             deliveryMillis - nowMillis,
-            () -> workers.handleCommand(worker, command, this::receiveReport));
+            () -> deliverCommand(worker, command));
+      }
+    }
+
+    private void deliverCommand(NodeAddress worker, StreamCommand command) {
+      if (!(command instanceof StreamCommand.PublishMessages publication)) {
+        workers.handleCommand(worker, command, this::receiveReport);
+      } else if (drawFault(0.05)) {
+        // The publisher hangs, and can continue after its timeout.
+        if (random.nextBoolean()) {
+          schedule(random.nextInt(45_000), () -> topic.publishMessages(publication, this::receiveReport));
+        }
+      } else if (drawFault(0.05) && publicationFailureCount++ < 4) {
+        // The fifth would stop the sink.
+        receiveReport(SimulatedTopic.createFailure(publication, SqlState.INTERNAL_ERROR));
+      } else {
+        topic.publishMessages(publication, this::receiveReport);
       }
     }
 

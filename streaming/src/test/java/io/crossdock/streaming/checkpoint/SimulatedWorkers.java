@@ -184,7 +184,7 @@ final class SimulatedWorkers {
               _ -> new ArrayList<>())
           .add(eventIds);
       List<WrittenFile> files =
-          spec.keyGroupCount() > 0
+          spec.keyGroupCount() > 0 || (spec.topic() != null && eventIds.isEmpty())
               ? List.of()
               : List.of(
                   tables.writeFile(

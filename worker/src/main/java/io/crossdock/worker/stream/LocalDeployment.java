@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.execution.operator.Resources;
 import com.google.common.base.Throwables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.channel.GateId;
@@ -206,9 +207,13 @@ final class LocalDeployment {
   }
 
   void publishMessages(StreamCommand.PublishMessages command) {
-    publishers
-        .computeIfAbsent(command.outputId(), outputId -> new MessagePublisher(this, outputId))
-        .postCommand(command);
+    MessagePublisher current = publishers.get(command.outputId());
+    if (current != null && current.getAttempt() == command.attempt()) {
+      current.postCommand(command);
+    } else {
+      Resources.closeAll(current);
+      publishers.put(command.outputId(), new MessagePublisher(this, command));
+    }
   }
 
   /** See {@link StreamCommand.Barrier}. */

@@ -25,12 +25,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes the committed batches of one Kafka sink, on a thread of its own. A batch always yields
+ * One attempt to publish the committed batches of a Kafka sink, with its own thread and producer. A batch always yields
  * the same messages in the same order, so any publisher can continue where Kafka's progress record
  * ends. Thread-safe.
  */
@@ -39,78 +38,77 @@ final class MessagePublisher implements AutoCloseable {
   private static final long MAX_TRANSACTION_BYTES = 16 << 20;
 
   private static final long MAX_TRANSACTION_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long READ_TIMEOUT_SECONDS = 60;
 
   private final LocalDeployment deployment;
   private final BlockingQueue<StreamCommand.PublishMessages> commands = new LinkedBlockingQueue<>();
+  private final StreamCommand.PublishMessages first;
   private final Thread thread;
+  private volatile boolean isClosed;
 
-  MessagePublisher(LocalDeployment deployment, String outputId) {
+  MessagePublisher(LocalDeployment deployment, StreamCommand.PublishMessages first) {
     this.deployment = deployment;
+    this.first = first;
     thread =
-        Thread.ofPlatform().daemon().name("kafka-publisher-" + outputId).start(this::runSessions);
+        Thread.ofPlatform()
+            .daemon()
+            .name("kafka-publisher-" + first.outputId())
+            .start(this::runCommands);
+  }
+
+  int getAttempt() {
+    return first.attempt();
   }
 
   void postCommand(StreamCommand.PublishMessages command) {
     commands.add(command);
   }
 
-  /** Stops without waiting for the thread. Requires that the job is stopped. */
+  /** Stops without waiting for the thread. */
   @Override
   public void close() {
+    isClosed = true;
     thread.interrupt();
   }
 
-  private void runSessions() {
-    try {
-      while (!deployment.isStopped()) {
-        runSession(commands.take());
-      }
-    } catch (InterruptedException _) {
-      // The job has stopped.
-    }
-  }
-
-  /** Runs commands with one producer, until a failure leaves its outcome unknown. */
-  private void runSession(StreamCommand.PublishMessages first) throws InterruptedException {
+  /** Runs until a failure leaves the outcome of a transaction unknown. */
+  private void runCommands() {
     TopicTarget topic = first.topic();
     SecretCipher cipher = new SecretCipher(deployment.getWorker().config().nodeSecret());
     try (TopicPublisher publisher =
         new TopicPublisher(topic.withConnection(cipher.decryptOptions(topic.connection())))) {
       TopicPublisher.Progress progress = publisher.takeOver();
       checkProgress(first, progress);
-      for (StreamCommand.PublishMessages command = first;
-          !deployment.isStopped();
-          command = commands.take()) {
+      for (StreamCommand.PublishMessages command = first; !isClosed; command = commands.take()) {
         for (MessageBatch batch : command.batches()) {
           long publishedCount =
               batch.checkpointId() == progress.checkpointId() ? progress.messageCount() : 0;
           if (batch.checkpointId() >= progress.checkpointId() && publishedCount != Long.MAX_VALUE) {
             progress = publishBatch(publisher, command, batch, publishedCount);
           }
+          reportProgress(batch.checkpointId());
         }
-        deployment.sendReport(
-            new StreamReport.MessagesPublished(
-                deployment.getId(),
-                command.outputId(),
-                command.batches().getLast().checkpointId()));
       }
-    } catch (RuntimeException | ExecutionException | TimeoutException e) {
-      QueryException error =
-          switch (e) {
-            case KafkaException failure -> TopicPublisher.describeFailure(topic, failure);
-            case TimeoutException _ ->
-                new QueryException(
-                    SqlState.IO_ERROR,
-                    "a read of committed messages took more than %d s"
-                        .formatted(READ_TIMEOUT_SECONDS));
-            default ->
-                deployment.classifyMissingFile(TaskFailures.toQueryException(Failures.unwrap(e)));
-          };
-      deployment.sendReport(
-          new StreamReport.PublicationFailed(
-              deployment.getId(), first.outputId(), error.getSqlState(), error.getMessage()));
+    } catch (RuntimeException | ExecutionException | InterruptedException | LinkageError | StackOverflowError e) {
+      if (!isClosed) {
+        QueryException error =
+            e instanceof KafkaException failure
+                ? TopicPublisher.describeFailure(topic, failure)
+                : deployment.classifyMissingFile(TaskFailures.toQueryException(Failures.unwrap(e)));
+        deployment.sendReport(
+            new StreamReport.PublicationFailed(
+                deployment.getId(),
+                first.outputId(),
+                first.attempt(),
+                error.getSqlState(),
+                error.getMessage()));
+      }
     }
+  }
+
+  private void reportProgress(long checkpointId) {
+    deployment.sendReport(
+        new StreamReport.MessagesPublished(
+            deployment.getId(), first.outputId(), first.attempt(), checkpointId));
   }
 
   /**
@@ -144,7 +142,7 @@ final class MessagePublisher implements AutoCloseable {
       StreamCommand.PublishMessages command,
       MessageBatch batch,
       long publishedCount)
-      throws InterruptedException, ExecutionException, TimeoutException {
+      throws InterruptedException, ExecutionException {
     PlanNode plan = MessagePlans.createPlan(command.topic(), batch);
     try (TaskContext context = deployment.createContext(WorkloadClass.STREAM, command.context());
         SharedJoinBuilds builds = new SharedJoinBuilds(context::createReservation);
@@ -171,6 +169,7 @@ final class MessagePublisher implements AutoCloseable {
             publisher.commitMessages(
                 new TopicPublisher.Progress(
                     batch.checkpointId(), getName(batch), messageCount + row + 1));
+            reportProgress(batch.checkpointId() - 1);
             transactionBytes = 0;
             commitNanos = System.nanoTime();
           }
@@ -186,14 +185,14 @@ final class MessagePublisher implements AutoCloseable {
 
   /** Returns null at the end. */
   private static @Nullable RowBatch readRows(SourceOperator source)
-      throws InterruptedException, ExecutionException, TimeoutException {
+      throws InterruptedException, ExecutionException {
     while (!source.isFinished()) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
       CompletableFuture<?> blocker = source.getBlockingFuture();
       if (blocker != null && blocker.state() != Future.State.SUCCESS) {
-        blocker.get(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        blocker.get();
         continue;
       }
       RowBatch rows = source.pollOutput();

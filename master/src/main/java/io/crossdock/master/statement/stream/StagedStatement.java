@@ -1,5 +1,7 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.streaming.checkpoint.RestartThrottle;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -42,6 +44,7 @@ public final class StagedStatement {
   private final MasterContext master;
   private final TopicInspector topics;
   private final SchemaRecorder schemaRecorder;
+  private final RestartThrottle restartThrottle;
   private final CopiedTables copiedTables;
   private final String newObjectId;
   private final PublicationWait publicationWait;
@@ -49,7 +52,7 @@ public final class StagedStatement {
   private final Map<TableRequest, CreatedTable> createdTables = new HashMap<>();
   private final Map<SourceDefinition, SourceOffsets> startOffsets = new HashMap<>();
   private final Map<SourceOffsets, SourceOffsets> offsetsAfterSkip = new HashMap<>();
-
+  private List<String> restartedJobIds = List.of();
   private @Nullable Map<String, String> startupOptions;
   private @Nullable String sinkClusterId;
   private @Nullable Boolean isUnusedTopic;
@@ -58,6 +61,7 @@ public final class StagedStatement {
     this.master = master;
     topics = streams.getTopicInspector();
     schemaRecorder = streams.getSchemaRecorder();
+    restartThrottle = streams.getRestartThrottle();
     this.copiedTables = copiedTables;
     newObjectId = master.ownership().generateJobId();
     publicationWait = new PublicationWait(master.log());
@@ -65,12 +69,13 @@ public final class StagedStatement {
 
   /**
    * Stages {@code change}, which calls {@link #stageStatement}. If it drops a Kafka sink, it is
-   * staged again after that sink's pause and last publication.
+   * staged again after that sink's pause and last publication. It can then wait for a checkpoint of each job that its commit restarts.
    */
   public void stageChange(
       SqlTransaction transaction, Consumer<MetadataTransaction> change, Cancellation cancellation) {
     try {
       stageAfterPublication(transaction, change, cancellation);
+      restartedJobIds.forEach(jobId -> restartThrottle.waitForRestart(jobId, cancellation));
     } catch (RuntimeException e) {
       publicationWait.resumeSinks();
       throw e;
@@ -106,7 +111,7 @@ public final class StagedStatement {
   public String stageStatement(ParsedStatement statement, StatementContext context) {
     String commandTag = new StreamStatements(master, this, context).stageStatement(statement);
     StreamCatalog.trackInputNames(context.getTransaction());
-
+    restartedJobIds = context.getTransaction().listWrittenKeys(JobLease.KEYSPACE);
     return commandTag;
   }
 
