@@ -25,6 +25,7 @@ import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -194,17 +195,21 @@ public record PlannedQuery(
     if (!FeatureFlag.BUCKETED_COPIES.isEnabled()) {
       return optimizer.get().optimize(root, null, feedback);
     }
-    CopyRequests copies = createCopyRequests(scope);
-    DistributedPlan plan = optimizer.get().optimize(root, copies, feedback);
-    return isExecuted && copies.publishDemands()
-        ? optimizer.get().optimize(root, createCopyRequests(scope), feedback)
-        : plan;
-  }
-
-  private static CopyRequests createCopyRequests(StatementScope scope) {
-    return new CopyRequests(
-        scope.services().derivedCatalog(),
-        scope.getEvaluationContext(),
-        scope.settings().getSizeEstimateFactor());
+    CopyRequests copies =
+        new CopyRequests(
+            scope.services().derivedCatalog(),
+            scope.getEvaluationContext(),
+            scope
+                .settings()
+                .getWorkloadClass(
+                    root instanceof PlanNode.TableWrite
+                        ? WorkloadClass.BATCH
+                        : WorkloadClass.INTERACTIVE),
+            scope.settings().getSizeEstimateFactor());
+    DistributedPlan plan;
+    do {
+      plan = optimizer.get().optimize(root, copies, feedback);
+    } while (isExecuted && copies.publishDemands());
+    return plan;
   }
 }
