@@ -1,7 +1,6 @@
 package io.crossdock.streaming;
 
 import com.google.common.base.Ticker;
-import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataView;
@@ -35,6 +34,7 @@ import io.crossdock.streaming.StreamService.SourceProgress;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator.Event;
 import io.crossdock.streaming.checkpoint.IcebergStreamTables;
+import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.streaming.checkpoint.StreamTables;
 import io.crossdock.streaming.offset.AdminClients;
 import io.crossdock.streaming.offset.GroupOffsetPublisher;

@@ -1,11 +1,11 @@
 package io.crossdock.streaming;
 
-import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
+import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.streaming.offset.SchemaRecorder;
 import io.crossdock.streaming.offset.TopicInspector;
 import java.time.Duration;

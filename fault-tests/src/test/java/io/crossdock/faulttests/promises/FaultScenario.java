@@ -163,7 +163,9 @@ enum FaultScenario {
                 injectFaults(new FaultInjector(cluster, workload, history, seed)));
     if (!isValid) {
       cluster.writeThreadDumps();
-      cluster.listStreamWarnings().forEach(line -> System.out.println(CheckRun.DETAIL_PREFIX + line));
+      cluster
+          .listStreamWarnings()
+          .forEach(line -> System.out.println(CheckRun.DETAIL_PREFIX + line));
     }
     return isValid;
   }

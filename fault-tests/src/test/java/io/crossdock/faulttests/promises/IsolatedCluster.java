@@ -1,8 +1,7 @@
 package io.crossdock.faulttests.promises;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.Comparator;
 import static io.crossdock.faulttests.promises.IsolatedNode.runScript;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import io.crossdock.bench.cluster.LocalCluster;
@@ -16,6 +15,7 @@ import java.security.SecureRandom;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +153,9 @@ final class IsolatedCluster {
     }
   }
 
-  /** Returns the last warnings of the stream coordinators and of failed threads, the latest first. */
+  /**
+   * Returns the last warnings of the stream coordinators and of failed threads, the latest first.
+   */
   List<String> listStreamWarnings() throws IOException {
     List<String> warnings = new ArrayList<>();
     for (IsolatedNode node : Stream.concat(masters.stream(), workers.stream()).toList()) {

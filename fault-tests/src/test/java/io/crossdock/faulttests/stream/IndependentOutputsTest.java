@@ -1,8 +1,8 @@
 package io.crossdock.faulttests.stream;
 
-import io.crossdock.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import java.nio.file.Path;
 import java.util.List;

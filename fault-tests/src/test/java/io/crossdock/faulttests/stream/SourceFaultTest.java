@@ -1,8 +1,5 @@
 package io.crossdock.faulttests.stream;
 
-import java.util.HashSet;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import static io.crossdock.testing.SqlAssertions.assertSqlError;
 import static io.crossdock.testing.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,9 +12,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.protocol.ApiKeys;

@@ -330,8 +330,7 @@ public final class CheckpointCoordinator {
             starts, advanceClocks(checkpointLog.getNextCheckpointId() + (isPackOpen ? 0 : 1)));
       }
       // A series of statements must not starve the checkpoints.
-      if (state == State.RUNNING
-          && computeSchedule(nowMillis).triggerMillis() <= nowMillis) {
+      if (state == State.RUNNING && computeSchedule(nowMillis).triggerMillis() <= nowMillis) {
         triggerCheckpoint();
       }
     } else if (schedule.triggerMillis() <= nowMillis) {

@@ -9,7 +9,8 @@ import java.util.List;
  * When the deployments of a job get a barrier, and when they commit. Those that are about equally
  * fast do both together, so they stay at equal offsets and share one log entry. They wait long only
  * for an {@linkplain Attachment attached} one. The others follow the barriers and commits of the
- * attached ones, because a commit of their own would occupy the coordinator. See journal/independent-outputs.md.
+ * attached ones, because a commit of their own would occupy the coordinator. See
+ * journal/independent-outputs.md.
  *
  * @param triggerMillis the monotonic time at which the idle deployments get a barrier
  * @param commitMillis that at which the acknowledged ones commit
@@ -70,7 +71,8 @@ record CheckpointSchedule(long triggerMillis, long commitMillis, long timeoutMil
   }
 
   /** {@code commitDurationMillis} is the time for which the last commit blocked the coordinator. */
-  static CheckpointSchedule compute(Collection<RunningDeployment> deployments, long commitDurationMillis, long nowMillis) {
+  static CheckpointSchedule compute(
+      Collection<RunningDeployment> deployments, long commitDurationMillis, long nowMillis) {
     ReadySet idle = new ReadySet();
     ReadySet acknowledged = new ReadySet();
     List<RunningDeployment> pending = new ArrayList<>();

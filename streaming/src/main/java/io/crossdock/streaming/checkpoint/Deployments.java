@@ -41,7 +41,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Deployments {
   private static final Logger LOGGER = LoggerFactory.getLogger(Deployments.class);
-  private static final String STALL_ERROR = "a worker has not committed a Kafka transaction in time";
+  private static final String STALL_ERROR =
+      "a worker has not committed a Kafka transaction in time";
 
   private final JobEpoch job;
   private final MetadataLog log;
@@ -267,7 +268,8 @@ final class Deployments {
       LOGGER.warn("Stream job {} will publish output {} again: {}", job, outputId, STALL_ERROR);
       history.setPublicationError(outputId, STALL_ERROR);
     }
-    plan.publications().startPublications(plan.id(), log.getLocalSnapshot(), workers, sender, nowMillis);
+    plan.publications()
+        .startPublications(plan.id(), log.getLocalSnapshot(), workers, sender, nowMillis);
   }
 
   /**

@@ -1,8 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -20,16 +17,19 @@ import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.VersionRange;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules the publication of the committed messages of the Kafka sinks of one deployment. A sink
- * has one publication at a time. No checkpoint waits for it, and one that fails or stalls is repeated on the
- * next worker, whose producer fences the previous one. Not thread-safe.
+ * has one publication at a time. No checkpoint waits for it, and one that fails or stalls is
+ * repeated on the next worker, whose producer fences the previous one. Not thread-safe.
  */
 final class Publications {
   /**
@@ -138,7 +138,8 @@ final class Publications {
     List<String> outputIds = new ArrayList<>();
     sinks.forEach((outputId, sink) -> {
       if (sink.pendingId != null
-          && nowMillis - sink.progressMillis >= INITIAL_TIMEOUT.toMillis() << sink.timeoutDoublings) {
+          && nowMillis - sink.progressMillis
+              >= INITIAL_TIMEOUT.toMillis() << sink.timeoutDoublings) {
         sink.timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, sink.timeoutDoublings + 1);
         sink.endAttempt();
         outputIds.add(outputId);
@@ -206,7 +207,10 @@ final class Publications {
   private static NodeAddress selectWorker(
       DeploymentId deployment, Sink sink, List<NodeAddress> workers) {
     long number =
-        sink.spec.outputId().hashCode() + deployment.job().epoch() + deployment.number() + sink.attempt;
+        sink.spec.outputId().hashCode()
+            + deployment.job().epoch()
+            + deployment.number()
+            + sink.attempt;
     return workers.get(Math.floorMod(number, workers.size()));
   }
 }

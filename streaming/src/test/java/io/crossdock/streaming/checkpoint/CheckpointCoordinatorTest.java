@@ -1,20 +1,15 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.OutputCounters;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.crossdock.protocol.stream.DeploymentId;
-import com.google.common.primitives.Longs;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
 import io.crossdock.metadata.InMemoryMetadataLog;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.Watermark;
@@ -29,6 +24,7 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.stream.TimeBound;
+import io.crossdock.protocol.stream.DeploymentId;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -42,11 +38,15 @@ import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,7 +216,8 @@ class CheckpointCoordinatorTest {
           }
           log.readSnapshot()
               .get(OutputCounters.KEYSPACE, "sink")
-              .ifPresent(counters -> commitMillisById.putIfAbsent(counters.nextCheckpointId(), nowMillis));
+              .ifPresent(
+                  counters -> commitMillisById.putIfAbsent(counters.nextCheckpointId(), nowMillis));
           if (nowMillis - 60_000 >= (long) periodMillis * statementCount.get()) {
             StreamOutput.Status status =
                 statementCount.getAndIncrement() % 2 == 0
@@ -580,8 +581,11 @@ class CheckpointCoordinatorTest {
         reports.add(report);
         return;
       }
-      long startMillis = Math.max(nowMillis, restoreEndMillis.getOrDefault(report.deployment(), 0L));
-      delayedReports.computeIfAbsent(startMillis + storeLatencyMillis, _ -> new ArrayList<>()).add(report);
+      long startMillis =
+          Math.max(nowMillis, restoreEndMillis.getOrDefault(report.deployment(), 0L));
+      delayedReports
+          .computeIfAbsent(startMillis + storeLatencyMillis, _ -> new ArrayList<>())
+          .add(report);
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.Outbox;
-import io.crossdock.plan.stream.TopicTarget;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +15,7 @@ import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.staging.BatchLedger;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.Column;
@@ -27,6 +26,7 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.StreamCommand;
@@ -58,8 +58,9 @@ import java.util.stream.LongStream;
 /**
  * Runs real coordinators and their log entries against simulated workers, under a seeded schedule
  * of faults: worker crashes, freezes, stalls and drains, task failures, full disks, failed and
- * ambiguous commits, duplicate reports, publishers that hang or fail, concurrent table writes, outputs that pause, lag or fail
- * alone, and failovers after which the old master keeps running for a while.
+ * ambiguous commits, duplicate reports, publishers that hang or fail, concurrent table writes,
+ * outputs that pause, lag or fail alone, and failovers after which the old master keeps running for
+ * a while.
  */
 final class CheckpointSimulation {
   static final String JOB_ID = "job";
@@ -170,7 +171,15 @@ final class CheckpointSimulation {
     Relations.putRelation(
         transaction,
         new Relation(
-            id, "public", id, Relation.Kind.TABLE, "test", id, SimulatedTables.EMPTY_LOCATION, null, null));
+            id,
+            "public",
+            id,
+            Relation.Kind.TABLE,
+            "test",
+            id,
+            SimulatedTables.EMPTY_LOCATION,
+            null,
+            null));
   }
 
   static BatchLedger createLedger(JobLease lease) {
@@ -381,7 +390,10 @@ final class CheckpointSimulation {
           .isGreaterThanOrEqualTo(committedCounts.getOrDefault(outputId, 0));
       committedCounts.put(outputId, expectedIds.size());
     }
-    snapshot.list(StreamCatalog.OUTPUTS).values().forEach(output -> assertThat(output.error()).isNull());
+    snapshot
+        .list(StreamCatalog.OUTPUTS)
+        .values()
+        .forEach(output -> assertThat(output.error()).isNull());
   }
 
   private void verifyNoFileLeaked() {
@@ -509,9 +521,7 @@ final class CheckpointSimulation {
                 Math.max(
                     nowMillis + random.nextInt(100), frozenUntilMillis.getOrDefault(worker, 0L)),
                 Math::max);
-        schedule(
-            deliveryMillis - nowMillis,
-            () -> deliverCommand(worker, command));
+        schedule(deliveryMillis - nowMillis, () -> deliverCommand(worker, command));
       }
     }
 
@@ -521,7 +531,9 @@ final class CheckpointSimulation {
       } else if (drawFault(0.05)) {
         // The publisher hangs, and can continue after its timeout.
         if (random.nextBoolean()) {
-          schedule(random.nextInt(45_000), () -> topic.publishMessages(publication, this::receiveReport));
+          schedule(
+              random.nextInt(45_000),
+              () -> topic.publishMessages(publication, this::receiveReport));
         }
       } else if (drawFault(0.05) && publicationFailureCount++ < 4) {
         // The fifth would stop the sink.

@@ -1,11 +1,11 @@
 package io.crossdock.worker.stream;
 
-import io.crossdock.execution.operator.Resources;
 import com.google.common.base.Throwables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.channel.GateId;
 import io.crossdock.exchange.channel.OutputChannel;
 import io.crossdock.exchange.channel.ReceiverUnreachableException;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.plan.CpuShare;

@@ -29,9 +29,9 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to publish the committed batches of a Kafka sink, with its own thread and producer. A batch always yields
- * the same messages in the same order, so any publisher can continue where Kafka's progress record
- * ends. Thread-safe.
+ * One attempt to publish the committed batches of a Kafka sink, with its own thread and producer. A
+ * batch always yields the same messages in the same order, so any publisher can continue where
+ * Kafka's progress record ends. Thread-safe.
  */
 final class MessagePublisher implements AutoCloseable {
   /** A larger batch takes several transactions, each far shorter than Kafka's timeout. */
@@ -88,7 +88,11 @@ final class MessagePublisher implements AutoCloseable {
           reportProgress(batch.checkpointId());
         }
       }
-    } catch (RuntimeException | ExecutionException | InterruptedException | LinkageError | StackOverflowError e) {
+    } catch (RuntimeException
+        | ExecutionException
+        | InterruptedException
+        | LinkageError
+        | StackOverflowError e) {
       if (!isClosed) {
         QueryException error =
             e instanceof KafkaException failure

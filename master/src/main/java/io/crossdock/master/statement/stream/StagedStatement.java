@@ -1,12 +1,11 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.metastore.lease.JobLease;
-import io.crossdock.streaming.checkpoint.RestartThrottle;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.plan.SourceDefinition;
@@ -17,6 +16,7 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.StreamService;
+import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.streaming.offset.SchemaRecorder;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicInspector;
@@ -69,7 +69,8 @@ public final class StagedStatement {
 
   /**
    * Stages {@code change}, which calls {@link #stageStatement}. If it drops a Kafka sink, it is
-   * staged again after that sink's pause and last publication. It can then wait for a checkpoint of each job that its commit restarts.
+   * staged again after that sink's pause and last publication. It can then wait for a checkpoint of
+   * each job that its commit restarts.
    */
   public void stageChange(
       SqlTransaction transaction, Consumer<MetadataTransaction> change, Cancellation cancellation) {
