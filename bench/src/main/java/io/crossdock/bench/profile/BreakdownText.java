@@ -20,7 +20,7 @@ public final class BreakdownText {
   private static final double MIN_STAGE_SHARE = 0.1;
 
   private static final String LOCAL_READ_COUNTERS =
-      "(disk_cache|bucketed_copy|sorted_copy|projection|segment_disk|file)_read_bytes";
+      "(disk_cache|sorted_copy|file)_read_bytes";
 
   private BreakdownText() {}
 
