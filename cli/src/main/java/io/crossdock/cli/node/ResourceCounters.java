@@ -131,7 +131,9 @@ final class ResourceCounters implements Supplier<Map<String, Long>> {
     for (List<String> fields : readLines("net/dev")) {
       if (fields.getFirst().equals(interfaceName)) {
         addFields(totals, "machine_received_bytes", 1, fields, 1);
+        addFields(totals, "machine_received_packet_count", 1, fields, 2);
         addFields(totals, "machine_sent_bytes", 1, fields, 9);
+        addFields(totals, "machine_sent_packet_count", 1, fields, 10);
       }
     }
     String major = Long.toString((deviceId >> 8) & 0xfff);
