@@ -44,6 +44,7 @@ These rows were computed before the last change below, which affects only second
 - Second replicas first followed the same stride order in every round, and the cost of a pair was divided by the cores in integers. On 1,000 workers, one worker's
   131 shards had their second replicas on 53 peers even with the division fixed. A different order in each round gives at least 70% of the possible peers.
 - Minimal movement slowly destroys the spacing: the last row misses the target of 1.3. Nothing restores it, because that would copy data without a change of the workers.
+  It matters only for first replicas: if the replica with fewer row groups takes the next one, as claims arrange, that map's imbalance is 1.10. The test bounds both figures.
 - 570 row groups on 200 workers cannot be even. Second replicas have to take that imbalance.
 - A table of files with one row group is placed at random. Without `SplitBalancer`, two such files are on the same of two workers half of the time, which a test of distribution had excluded.
 - A worker that is drained for good keeps its shards for 5 minutes, like one that restarts. There is no statement to remove it sooner.

@@ -86,6 +86,11 @@ class PlacementTest {
 
   /** Returns the mean ratio of the largest share of a scan of 19 files of 30 row groups. */
   private static double measureScanImbalance(PlacementMap map) {
+    return measureScanImbalance(map, false);
+  }
+
+  /** With {@code usesClaims}, the replica with fewer row groups so far takes the next one. */
+  private static double measureScanImbalance(PlacementMap map, boolean usesClaims) {
     Random random = new Random(1);
     double sum = 0;
     for (int scan = 0; scan < 200; scan++) {
@@ -93,7 +98,11 @@ class PlacementTest {
       random
           .ints(19)
           .flatMap(hash -> IntStream.range(0, 30).map(i -> map.findShard(hash + i)))
-          .forEach(shard -> counts[map.firstReplicas()[shard]]++);
+          .forEach(shard -> {
+            int first = map.firstReplicas()[shard];
+            int second = map.secondReplicas()[shard];
+            counts[usesClaims && counts[second] < counts[first] ? second : first]++;
+          });
       sum += Arrays.stream(counts).max().orElseThrow() * counts.length / (19.0 * 30);
     }
     return sum / 200;
@@ -188,7 +197,9 @@ class PlacementTest {
       placement = completeFills(placement.withHolders(holders));
       assertIsBalanced(placement);
     }
+    // Minimal movement loses the spacing of the first replicas, and claims make up for that.
     assertThat(measureScanImbalance(placement.map())).isLessThan(1.55);
+    assertThat(measureScanImbalance(placement.map(), true)).isLessThan(1.15);
   }
 
   @Test
