@@ -68,6 +68,11 @@ The gain also needs scans that read a shard's row groups in the order in which t
 - A header that was too long for its block first dropped runs of stored pages. A fully written split is one run, so many scattered lookups would have lost all of it at a restart. It now drops the record of read pages first.
 - The first plan wrote headers only once a second. A worker that is killed just after a load would have lost its newest splits, so each write of pages also writes the header.
 
+- **A resize read the blob store,** which failed its test on a saturated machine. I first suspected the drain, but the counters showed three reads of 70 KB: footers. Readers ask the replicas of a file's
+  first split for the footer, whereas the writer had sent it only with the last split. Which reader came first decided whether it was found. The writer now also sends the file's tail with the first split, and the same test fetches nothing.
+- The drain had a fault too. It trusted the map, although a second replica copies only from the second scan on while queries run, and it did not wait for a fill that the leader had yet to log.
+  A draining worker now asks each staying holder to copy the pages that were read, and waits for their replies.
+
 ## Limits
 
 - Stages whose tasks are not made of shards read mostly from peers, in every execution: the root stage of a scan, which keeps the table's order, and stages by key range. The earlier cache stored those bytes on the reader.

@@ -34,6 +34,7 @@ class CacheRecoveryTest {
     cluster =
         TestCluster.start(
             "cache", "--blob-store=garage", "--masters=1", "--workers=3", "--column-cache=false");
+    waitForShardHolders(WORKERS.size());
     cluster.executeSql("CREATE TABLE numbers AS " + ROWS);
     expectedSummary = cluster.queryRows(SUMMARY + "(" + ROWS + ") r");
   }
@@ -76,15 +77,13 @@ class CacheRecoveryTest {
   @Test
   void resizesWithoutReadingTheBlobStore() throws Exception {
     checkSummary();
-    cluster.getCommands().startCluster(List.of("--workers=5"));
-    TestCluster.waitUntil(
-        "five workers hold the shards",
-        () ->
+    long tableBytes =
+        Long.parseLong(
             cluster
-                    .queryRows(
-                        "SELECT 1 FROM system.shards HAVING count(DISTINCT worker_name) = 5 AND bool_and(role <> 'filling')")
-                    .size()
-                == 1);
+                .queryRows("SELECT sum(stored_bytes) FROM system.shards WHERE role = 'first'")
+                .getFirst());
+    cluster.getCommands().startCluster(List.of("--workers=5"));
+    waitForShardHolders(5);
     checkSummary();
 
     cluster.signalNode("worker-1", "TERM");
@@ -102,8 +101,16 @@ class CacheRecoveryTest {
     TestCluster.waitUntil(
         "the workers report the scan", () -> readCounter("disk_cache_read_bytes") > readBytes);
     assertThat(readCounter("disk_cache_fetched_bytes"))
-        .as("only footers are fetched")
-        .isLessThan(readCounter("peer_cache_forwarded_bytes") / 10);
+        .as("bytes from the blob store, which supplies only what a silent peer has")
+        .isLessThan(tableBytes / 15);
+  }
+
+  private void waitForShardHolders(int workerCount) throws Exception {
+    String sql =
+        "SELECT 1 FROM system.shards HAVING count(DISTINCT worker_name) = %d AND bool_and(role <> 'filling')"
+            .formatted(workerCount);
+    TestCluster.waitUntil(
+        workerCount + " workers hold the shards", () -> !cluster.queryRows(sql).isEmpty());
   }
 
   @Test

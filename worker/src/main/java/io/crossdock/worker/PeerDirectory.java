@@ -110,16 +110,20 @@ final class PeerDirectory {
     shardStore.setPlacement(map, shardPeers);
   }
 
-  /** Returns whether a worker that stays is copying a shard of which no replica stays. */
-  synchronized boolean isSupplyingLastReplica() {
-    Set<String> stayingNames = new HashSet<>(shardPeers.keySet());
+  /**
+   * Returns whether each shard of this draining worker has a replica that stays and has copied its
+   * read pages, or whether no master or worker is left to arrange that.
+   */
+  synchronized boolean tryHandOffShards() {
+    Set<String> stayingNames = new HashSet<>(map.workerNames());
+    stayingNames.retainAll(shardPeers.keySet());
     lists.values().forEach(list -> stayingNames.removeAll(list.drainingNames()));
-    return map.findStoredShards(localWorker.name())
-        .streamShards()
-        .anyMatch(shard ->
-            map.fillingReplicas()[shard] != PlacementMap.NONE
-                && stayingNames.contains(map.workerNames().get(map.fillingReplicas()[shard]))
-                && map.findReplica(shard, stayingNames::contains) == null);
+    return lists.isEmpty()
+        || stayingNames.isEmpty()
+        || (map.findStoredShards(localWorker.name())
+                .streamShards()
+                .allMatch(shard -> map.findReplica(shard, stayingNames::contains) != null)
+            && shardStore.tryHandOffShards(stayingNames));
   }
 
   synchronized void removeMaster(Connection master) {

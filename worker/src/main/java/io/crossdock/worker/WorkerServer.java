@@ -439,18 +439,19 @@ public final class WorkerServer implements AutoCloseable {
 
   /**
    * Prepares a planned stop: asks the masters for no new tasks, waits for the running ones and for
-   * streams and last replicas of shards to move, and replicates their output. Returns after a
+   * streams and shards to move, and replicates their output. Returns after a
    * minute at the latest; what remains is recovered as after a crash.
    */
   public void drain() {
     LOG.info("Worker {} is draining", context.config().name());
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     isDraining = true;
+    shardStore.startDrain();
     sendHeartbeats();
     try {
       do {
         Thread.sleep(DRAIN_NOTICE_PERIOD);
-      } while ((tasks.getTaskCount() > 0 || streams.hasTasks() || peers.isSupplyingLastReplica())
+      } while ((tasks.getTaskCount() > 0 || streams.hasTasks() || !peers.tryHandOffShards())
           && deadlineNanos - System.nanoTime() > 0);
       context
           .segmentStore()

@@ -44,8 +44,8 @@ public record Blob(String location, long sizeBytes, long contentVersion, long ba
         && location.equals(other.location);
   }
 
-  /** Returns the end of the file, with a length that nearly always covers a Parquet footer. */
-  ByteRange getTailRange() {
+  /** Returns the end of a file, with a length that nearly always covers a Parquet footer. */
+  static ByteRange computeTailRange(long sizeBytes) {
     int maxLength =
         Math.clamp(sizeBytes / FILE_BYTES_PER_TAIL_BYTE, MIN_TAIL_BYTES, MAX_TAIL_BYTES);
     int length = (int) Math.min(sizeBytes, maxLength);

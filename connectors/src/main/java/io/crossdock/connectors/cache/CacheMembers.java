@@ -20,6 +20,10 @@ final class CacheMembers {
 
   final String localName;
   final PlacementMap map;
+
+  /** Whether this worker fills over half of its shards, and so gets little of each scan. */
+  final boolean isMostlyFilling;
+
   private final int localIndex;
   private final Map<String, NodeAddress> peerAddressesByName;
 
@@ -29,6 +33,9 @@ final class CacheMembers {
     this.peerAddressesByName = peerAddressesByName;
     this.map = map;
     localIndex = map.workerNames().indexOf(localName);
+    isMostlyFilling =
+        2 * map.findFillingShards(localName).streamShards().count()
+            > map.findStoredShards(localName).streamShards().count();
   }
 
   boolean isInMap() {

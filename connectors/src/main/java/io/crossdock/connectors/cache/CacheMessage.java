@@ -32,7 +32,13 @@ sealed interface CacheMessage {
   record WritePages(Section section, Pages.Run pages, int useCount, IoClass ioClass)
       implements CacheMessage {}
 
-  /** The outcome of a {@link WritePages}. */
+  /**
+   * Asks the receiver to copy the pages of {@code shards} that scans have read from the sender,
+   * which is draining. Answered by a {@link WriteReply}.
+   */
+  record CopyShards(ShardSet shards) implements CacheMessage {}
+
+  /** The outcome of a {@link WritePages} or a {@link CopyShards}. */
   record WriteReply(boolean isStored) {}
 
   /** All pages of {@code blob} have been sent, and the blob store has it. One-way. */

@@ -15,7 +15,7 @@ final class CopyBudget {
   private final BooleanSupplier isBusy;
   private final RateLimiter limiter = RateLimiter.create(BUSY_BYTES_PER_CORE_SECOND);
 
-  /** {@code isBusy} returns whether queries run on this worker. */
+  /** {@code isBusy} returns whether queries need this worker's cores. */
   CopyBudget(int coreCount, BooleanSupplier isBusy) {
     this.coreCount = coreCount;
     this.isBusy = isBusy;

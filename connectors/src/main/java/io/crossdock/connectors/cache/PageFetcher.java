@@ -168,7 +168,7 @@ final class PageFetcher {
 
   /** Adds all of a small file, and the probable rest of a footer. */
   private RoaringBitmap addPrefetchedPages(Blob blob, RoaringBitmap pages) {
-    ByteRange tail = blob.getTailRange();
+    ByteRange tail = Blob.computeTailRange(blob.sizeBytes());
     boolean isSmall = blob.sizeBytes() <= SMALL_FILE_BYTES;
     return isSmall || (pages.last() + 1L) * PAGE_BYTES >= blob.sizeBytes()
         ? RoaringBitmap.or(

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -54,10 +55,13 @@ final class ShardReconciler implements AutoCloseable {
   private static final int SHARDS_PER_LIST = 4;
   private static final int SECTIONS_PER_MESSAGE = 256;
   private static final int MAX_QUEUED_SECTION_COUNT = 1 << 15;
-  private static final int MAX_COPY_THREAD_COUNT = 16;
+
+  /** The budget of each source limits its copy, so a fill needs many sources at once. */
+  private static final int COPY_THREAD_COUNT = 16;
 
   /** The reasons for a copy, in descending priority. */
   private enum Reason {
+    HANDOFF,
     FILL,
     CHANGE,
     REPAIR
@@ -95,15 +99,14 @@ final class ShardReconciler implements AutoCloseable {
       PeerReader peerReader,
       DeletedFileEvictor evictor,
       CopyBudget budget,
-      Transport transport,
-      int coreCount) {
+      Transport transport) {
     this.disk = disk;
     this.peerReader = peerReader;
     this.evictor = evictor;
     this.budget = budget;
     this.transport = transport;
     threads.add(startLoop("shard-reconciler", this::runRound));
-    for (int i = 0; i < Math.min(2 * coreCount, MAX_COPY_THREAD_COUNT); i++) {
+    for (int i = 0; i < COPY_THREAD_COUNT; i++) {
       threads.add(startLoop("shard-copy", () -> jobs.take().action().run()));
     }
   }
@@ -246,6 +249,13 @@ final class ShardReconciler implements AutoCloseable {
     }
   }
 
+  /** Gives whether this worker has copied the read pages of {@code shards} from {@code source}. */
+  CompletableFuture<Boolean> takeOverShards(ShardSet shards, NodeAddress source) {
+    return CompletableFuture.supplyAsync(
+        () -> tryCopyShards(shards, List.of(source), Reason.HANDOFF),
+        action -> addJob(Reason.HANDOFF, action));
+  }
+
   private void addJob(Reason reason, Runnable action) {
     jobs.add(new Job(reason, jobCount.incrementAndGet(), action));
   }
@@ -270,17 +280,18 @@ final class ShardReconciler implements AutoCloseable {
     }
   }
 
-  /** While queries run, only the pages that they read are worth the CPU time of a copy. */
+  /** While queries run or a drain waits, only the pages that scans have read are worth a copy. */
   private boolean tryCopySections(SectionList list, NodeAddress source, Reason reason) {
-    int minUseCount = reason == Reason.FILL ? 1 : SectionSummary.REUSED_COUNT;
+    boolean isMoving = reason == Reason.FILL || reason == Reason.HANDOFF;
+    int minUseCount = isMoving ? 1 : SectionSummary.REUSED_COUNT;
     boolean isComplete = true;
     for (SectionSummary summary : list.sections()) {
-      boolean isBusy = list.isSenderBusy() || budget.isBusy();
-      if ((!isBusy || summary.useCount() >= minUseCount)
-          && (reason == Reason.FILL || isReplicated(summary.section()))) {
+      boolean isUrgent = reason == Reason.HANDOFF || list.isSenderBusy() || budget.isBusy();
+      if ((!isUrgent || summary.useCount() >= minUseCount)
+          && (isMoving || isReplicated(summary.section()))) {
         isComplete &=
             tryCopyPages(
-                summary, Pages.coverRuns(isBusy ? summary.readPages() : summary.pages()), source);
+                summary, Pages.coverRuns(isUrgent ? summary.readPages() : summary.pages()), source);
       }
       // Repairs in both directions would keep an idle section from ever being demoted.
       disk.mergeUse(summary, reason == Reason.REPAIR ? 0 : summary.useCount());

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.cache;
 
+import io.crossdock.connectors.cache.CacheMessage.CopyShards;
 import io.crossdock.connectors.cache.CacheMessage.FinishWrite;
 import io.crossdock.connectors.cache.CacheMessage.ListSections;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -53,7 +55,9 @@ public final class ShardStore implements BlobCache, AutoCloseable {
   private final DeletedFileEvictor evictor;
   private final WriteForwarder forwarder;
   private final ShardReconciler reconciler;
+  private final ShardHandoff handoff;
   private volatile boolean hasScanned;
+  private volatile boolean isDraining;
 
   /** Loads the store of an earlier process, and starts to answer other workers. Blocks. */
   public ShardStore(
@@ -65,14 +69,18 @@ public final class ShardStore implements BlobCache, AutoCloseable {
             config,
             new CacheMembers(config.workerName(), Map.of(), PlacementMap.EMPTY),
             ioScheduler);
-    CopyBudget budget = new CopyBudget(config.coreCount(), history::hasActiveQueries);
+    CopyBudget budget =
+        new CopyBudget(
+            config.coreCount(),
+            () -> history.hasActiveQueries() && !disk.getMembers().isMostlyFilling);
     peerReader = new PeerReader(ioScheduler, transport);
     fetcher = new PageFetcher(disk, peerReader, blobStore, ioScheduler);
     server = new PageServer(disk, fetcher, budget, ioScheduler);
     evictor = new DeletedFileEvictor(disk, blobStore);
     forwarder = new WriteForwarder(disk, evictor, ioScheduler, transport, config.coreCount());
     reconciler =
-        new ShardReconciler(disk, peerReader, evictor, budget, transport, config.coreCount());
+        new ShardReconciler(disk, peerReader, evictor, budget, transport);
+    handoff = new ShardHandoff(transport);
     transport.registerHandler(CacheMessage.class, this::handleMessage);
   }
 
@@ -90,6 +98,19 @@ public final class ShardStore implements BlobCache, AutoCloseable {
   /** Returns those shards of which this worker is the filling replica, and that it has copied. */
   public ShardSet getFilledShards() {
     return reconciler.getFilledShards();
+  }
+
+  /** Refuses the shards of other draining workers from now on. */
+  public void startDrain() {
+    isDraining = true;
+  }
+
+  /**
+   * Asks those of the live peers {@code stayingNames} that share shards with this worker to copy
+   * what scans have read here. Returns whether all have done so; each call repeats failed requests.
+   */
+  public boolean tryHandOffShards(Set<String> stayingNames) {
+    return handoff.tryHandOffShards(disk.getMembers(), stayingNames);
   }
 
   /** Returns whether this process has scanned or stored anything. */
@@ -219,6 +240,11 @@ public final class ShardStore implements BlobCache, AutoCloseable {
               .storePages(write, ByteBuffer.wrap(origin.getPayload()))
               .thenAccept(isStored -> origin.reply(new WriteReply(isStored)));
       case FinishWrite(Blob blob) -> forwarder.finishWrite(blob);
+      case CopyShards _ when isDraining -> origin.reply(new WriteReply(false));
+      case CopyShards(ShardSet shards) ->
+          reconciler
+              .takeOverShards(shards, origin.getConnection().getRemoteAddress())
+              .thenAccept(isCopied -> origin.reply(new WriteReply(isCopied && !isDraining)));
       case ListSections(ShardSet shards) ->
           ioScheduler.run(
               IoClass.BATCH,

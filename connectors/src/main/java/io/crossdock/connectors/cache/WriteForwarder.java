@@ -182,6 +182,7 @@ final class WriteForwarder {
     private CompletableFuture<?> allWrites = CompletableFuture.allOf();
     private List<Long> rowGroupOffsets = List.of();
     private byte[] buffer = new byte[0];
+    private byte[] previousBuffer = new byte[0];
     private int bufferedBytes;
     private int bufferPage;
 
@@ -210,6 +211,10 @@ final class WriteForwarder {
         done += count;
         if (bufferedBytes == MESSAGE_BYTES) {
           sendBuffer();
+          bufferPage += Pages.TRANSFER_PAGE_COUNT;
+          bufferedBytes = 0;
+          previousBuffer = buffer;
+          buffer = new byte[0];
           while (window.size() > WINDOW_MESSAGE_COUNT) {
             window
                 .remove()
@@ -232,30 +237,38 @@ final class WriteForwarder {
         long start = Math.max(bufferOffset, splitStart);
         long end = Math.min(bufferOffset + bufferedBytes, splitEnd);
         if (start < end) {
-          sendRun(
-              Section.ofRowGroups(blob, splitStart, splitEnd, i),
-              Pages.listRuns(Pages.coverRange(start, end)).getFirst());
+          sendRange(Section.ofRowGroups(blob, splitStart, splitEnd, i), start, end);
         }
       }
-      bufferPage += Pages.TRANSFER_PAGE_COUNT;
-      bufferedBytes = 0;
-      buffer = new byte[0];
     }
 
-    private void sendRun(Section section, Pages.Run run) {
+    /** Readers ask the replicas of the first split for the footer; see {@link Section#ofMetadata}. */
+    private void sendTail() {
+      long bufferOffset = (long) bufferPage * PAGE_BYTES;
+      long fileBytes = bufferOffset + bufferedBytes;
+      long tailOffset = Blob.computeTailRange(fileBytes).offset();
+      Section firstSplit = Section.ofRowGroups(blob, 0, rowGroupOffsets.get(rowGroupsPerSplit), 0);
+      long previousOffset = bufferOffset - previousBuffer.length;
+      sendRange(firstSplit, Math.max(tailOffset, previousOffset), bufferOffset);
+      sendRange(firstSplit, Math.max(tailOffset, bufferOffset), fileBytes);
+    }
+
+    /** The range is empty, or within either the current or the previous buffer. */
+    private void sendRange(Section section, long startOffset, long endOffset) {
       CacheMembers members = disk.getMembers();
       List<String> replicas = members.listLiveReplicas(section.placementHash());
-      if (replicas.isEmpty() || pendingBytes.get() > maxPendingBytes) {
+      if (startOffset >= endOffset || replicas.isEmpty() || pendingBytes.get() > maxPendingBytes) {
         return;
       }
+      Pages.Run run = Pages.listRuns(Pages.coverRange(startOffset, endOffset)).getFirst();
       CompletableFuture<Boolean> write =
           sendPages(
               members,
               replicas.getFirst(),
               new WritePages(section, run, useCount, ioClass),
-              ByteBuffer.wrap(buffer)
+              ByteBuffer.wrap(run.firstPage() < bufferPage ? previousBuffer : buffer)
                   .slice(
-                      (run.firstPage() - bufferPage) * PAGE_BYTES,
+                      run.firstPage() % Pages.TRANSFER_PAGE_COUNT * PAGE_BYTES,
                       run.getPageCount() * PAGE_BYTES));
       recipients.add(new Recipient(members, replicas.getFirst()));
       window.add(write);
@@ -265,6 +278,9 @@ final class WriteForwarder {
     @Override
     public void finishFile() {
       sendBuffer();
+      if (rowGroupOffsets.size() > rowGroupsPerSplit) {
+        sendTail();
+      }
       allWrites.thenRun(() ->
           recipients.forEach(recipient -> sendFinish(recipient.members(), recipient.name(), blob)));
     }

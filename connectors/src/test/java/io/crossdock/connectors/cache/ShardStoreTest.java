@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,8 +75,9 @@ class ShardStoreTest {
     for (Section section : listSections(blob)) {
       for (Node node : cluster.listReplicas(section).subList(0, copyCount)) {
         int shard = cluster.map.findShard(section.placementHash());
-        long sectionBytes =
-            Pages.countBytes(Pages.coverRange(section.startOffset(), section.endOffset()));
+        // A replica of the first split has the file's tail already, and does not copy it again.
+        long endOffset = Math.min(section.endOffset(), Blob.computeTailRange(FILE_BYTES).offset());
+        long sectionBytes = Pages.countBytes(Pages.coverRange(section.startOffset(), endOffset));
         waitUntil(() ->
             node.store().measureShards(SHARD_COUNT)[shard] >= sectionBytes - 2 * Pages.PAGE_BYTES);
       }
@@ -328,6 +330,21 @@ class ShardStoreTest {
     assertThat(cluster.storeBytes).hasValue(0);
   }
 
+  @Test
+  void drainCopiesPagesThatWereScannedOnceToTheOtherReplica() throws Exception {
+    cluster.startNodes(1);
+    Node source = nodes.getFirst();
+    cluster.startNode("worker-1");
+    cluster.publishMap(cluster.createMap(2, _ -> 0, _ -> 1, _ -> NONE));
+    assertIsOneCopy(cluster.queryFile(blob));
+
+    source.store().startDrain();
+    waitUntil(() -> source.store().tryHandOffShards(Set.of("worker-1")));
+    cluster.stopNode(source);
+    cluster.publishMap(cluster.map);
+    assertThat(cluster.queryFile(blob)).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsFromTheStoreIfAReplicaDoesNotReply(boolean isSuspected) throws IOException {
@@ -418,6 +435,29 @@ class ShardStoreTest {
     assertThat(store.startWriteThrough(createBlob("b"), 1, IoClass.QUERY)).isNull();
     assertThat(store.startWriteThrough(createBlob("b"), 1, IoClass.BATCH)).isNull();
     assertThat(store.startWriteThrough(createBlob("b"), 1, IoClass.CHECKPOINT)).isNotNull();
+  }
+
+  /** The footer of the smaller file starts in the message before the last one. */
+  @ParameterizedTest
+  @ValueSource(ints = {FILE_BYTES, 3 * Pages.TRANSFER_PAGE_COUNT * Pages.PAGE_BYTES + 100})
+  void writerSendsTheFooterToTheReplicaOfTheFirstSplit(int fileBytes) throws Exception {
+    cluster.startNodes(4);
+    cluster.publishMap(cluster.createMap(4, shard -> shard % 4, _ -> NONE, _ -> NONE));
+    Blob file = new Blob(blob.location(), fileBytes, 0);
+    cluster.writeFile(nodes.getFirst(), file, IoClass.BATCH);
+    Section metadata = Section.ofMetadata(file);
+    Node replica = cluster.listReplicas(metadata).getFirst();
+    int shard = cluster.map.findShard(metadata.placementHash());
+    long expectedBytes = 
+        Pages.countBytes(Pages.coverRange(0, StoreCluster.SECTION_BYTES))
+            + Pages.countBytes(
+                Pages.coverRange(Blob.computeTailRange(fileBytes).offset(), fileBytes));
+    waitUntil(() -> replica.store().measureShards(SHARD_COUNT)[shard] >= expectedBytes);
+
+    for (Node node : nodes) {
+      cluster.readRange(node, metadata, fileBytes - 5000, 5000).join();
+    }
+    assertThat(cluster.storeBytes).hasValue(0);
   }
 
   @Test
