@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Stage;
 import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.JobPlan;
@@ -16,11 +17,14 @@ import io.crossdock.sql.optimizer.cost.SubplanKey;
 import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.vector.QueryException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +72,32 @@ public final class Replanner {
     feedback = new SizeFeedback();
     restartCount = 0;
     return query.distribute(root, scope, true, feedback);
+  }
+
+  /**
+   * Returns a plan that reads the projections that were built while {@code queued} waited for its
+   * admission, or else {@code queued}.
+   */
+  public JobPlan refreshPlan(JobPlan queued) {
+    Input planned = input;
+    if (planned == null) {
+      return queued;
+    }
+    return Objects.requireNonNullElse(
+        tryPlanAgain(
+            planned,
+            queued,
+            new SizeFeedback(),
+            plan -> !listPartIds(queued.plan()).containsAll(listPartIds(plan))),
+        queued);
+  }
+
+  private static List<String> listPartIds(DistributedPlan plan) {
+    return plan.stages().stream()
+        .map(Stage::copy)
+        .filter(Objects::nonNull)
+        .flatMap(copy -> copy.partIds().stream())
+        .toList();
   }
 
   public int getRestartCount() {
@@ -146,11 +176,21 @@ public final class Replanner {
       return null;
     }
     SizeFeedback next = feedback.withObservation(check, rowCount);
+    return tryPlanAgain(
+        planned,
+        job.getPlan(),
+        next,
+        _ -> next.listChecks().stream().noneMatch(other -> other.key().equals(check.key())));
+  }
+
+  /** Returns null unless the new plan passes {@code isBetter}. */
+  private @Nullable JobPlan tryPlanAgain(
+      Input planned, JobPlan previous, SizeFeedback next, Predicate<DistributedPlan> isBetter) {
     try {
       DistributedPlan plan = planned.query.distribute(planned.root, planned.scope, false, next);
       // The statement's pin protects only the table versions of its first plan.
-      if (next.listChecks().stream().anyMatch(other -> other.key().equals(check.key()))
-          || !job.getPlan().plan().listScannedVersions().containsAll(plan.listScannedVersions())) {
+      if (!isBetter.test(plan)
+          || !previous.plan().listScannedVersions().containsAll(plan.listScannedVersions())) {
         return null;
       }
       JobPlan resolved = planned.resolver.apply(plan);
