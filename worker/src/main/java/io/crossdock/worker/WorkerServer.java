@@ -439,8 +439,8 @@ public final class WorkerServer implements AutoCloseable {
 
   /**
    * Prepares a planned stop: asks the masters for no new tasks, waits for the running ones and for
-   * streams and shards to move, and replicates their output. Returns after a
-   * minute at the latest; what remains is recovered as after a crash.
+   * streams and shards to move, and replicates their output. Returns after a minute at the latest;
+   * what remains is recovered as after a crash.
    */
   public void drain() {
     LOG.info("Worker {} is draining", context.config().name());

@@ -19,8 +19,7 @@ public final class BreakdownText {
   /** A stage is printed if it has this share of the CPU time of its job's largest stage. */
   private static final double MIN_STAGE_SHARE = 0.1;
 
-  private static final String LOCAL_READ_COUNTERS =
-      "(disk_cache|sorted_copy|file)_read_bytes";
+  private static final String LOCAL_READ_COUNTERS = "(disk_cache|sorted_copy|file)_read_bytes";
 
   private BreakdownText() {}
 

@@ -78,8 +78,7 @@ public final class ShardStore implements BlobCache, AutoCloseable {
     server = new PageServer(disk, fetcher, budget, ioScheduler);
     evictor = new DeletedFileEvictor(disk, blobStore);
     forwarder = new WriteForwarder(disk, evictor, ioScheduler, transport, config.coreCount());
-    reconciler =
-        new ShardReconciler(disk, peerReader, evictor, budget, transport);
+    reconciler = new ShardReconciler(disk, peerReader, evictor, budget, transport);
     handoff = new ShardHandoff(transport);
     transport.registerHandler(CacheMessage.class, this::handleMessage);
   }

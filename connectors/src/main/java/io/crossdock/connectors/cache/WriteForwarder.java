@@ -242,7 +242,9 @@ final class WriteForwarder {
       }
     }
 
-    /** Readers ask the replicas of the first split for the footer; see {@link Section#ofMetadata}. */
+    /**
+     * Readers ask the replicas of the first split for the footer; see {@link Section#ofMetadata}.
+     */
     private void sendTail() {
       long bufferOffset = (long) bufferPage * PAGE_BYTES;
       long fileBytes = bufferOffset + bufferedBytes;

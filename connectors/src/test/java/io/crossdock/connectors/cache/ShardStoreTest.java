@@ -448,7 +448,7 @@ class ShardStoreTest {
     Section metadata = Section.ofMetadata(file);
     Node replica = cluster.listReplicas(metadata).getFirst();
     int shard = cluster.map.findShard(metadata.placementHash());
-    long expectedBytes = 
+    long expectedBytes =
         Pages.countBytes(Pages.coverRange(0, StoreCluster.SECTION_BYTES))
             + Pages.countBytes(
                 Pages.coverRange(Blob.computeTailRange(fileBytes).offset(), fileBytes));
