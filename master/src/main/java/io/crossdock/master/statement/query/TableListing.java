@@ -1,22 +1,15 @@
 package io.crossdock.master.statement.query;
 
-import static io.crossdock.sql.QualifiedName.quoteIdentifier;
-
 import com.google.common.base.Ascii;
 import io.crossdock.catalog.DataFileInfo;
-import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableLayout;
 import io.crossdock.metastore.catalog.Relation;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.Relation.Rows;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.LongValue;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The relations {@code "table$suffix"}, which describe a table. */
@@ -24,7 +17,7 @@ enum TableListing {
   SNAPSHOTS,
   FILES,
   PARTITIONS,
-  /** The result of SHOW CREATE TABLE. */
+  /** The result of SHOW CREATE, also for a view. */
   DEFINITION;
 
   static Optional<TableListing> findByName(String name) {
@@ -36,7 +29,7 @@ enum TableListing {
   }
 
   Rows buildRows(Relation table, StatementScope scope) {
-    if (table.metadataLocation() == null) {
+    if (table.metadataLocation() == null && this != DEFINITION) {
       table.checkKind(Relation.Kind.TABLE);
     }
     return switch (this) {
@@ -58,11 +51,7 @@ enum TableListing {
                       buildRow(
                           partition, new LongValue(partition.files().size()), partition.files()))
                   .toList());
-      case DEFINITION ->
-          new Rows(
-              List.of(new DataType.Field("definition", DataType.TEXT)),
-              List.of(
-                  List.of(ScalarValue.ofText(formatDefinition(table, scope.loadTable(table))))));
+      case DEFINITION -> ObjectDefinitions.describeRelation(table, scope);
     };
   }
 
@@ -88,51 +77,5 @@ enum TableListing {
         detail,
         new LongValue(files.stream().mapToLong(DataFileInfo::countLiveRows).sum()),
         new LongValue(files.stream().mapToLong(DataFileInfo::sizeBytes).sum()));
-  }
-
-  private static String formatDefinition(Relation table, IcebergTable version) {
-    String columns =
-        version.getColumns().stream()
-            .map(column ->
-                "  %s %s%s"
-                    .formatted(
-                        quoteIdentifier(column.name()),
-                        formatType(column),
-                        column.nullable() ? "" : " NOT NULL"))
-            .collect(Collectors.joining(",\n"));
-    String options =
-        new TreeMap<>(version.getOptions())
-            .entrySet().stream()
-                .map(option ->
-                    "%s = '%s'".formatted(option.getKey(), option.getValue().replace("'", "''")))
-                .collect(Collectors.joining(", "));
-    return "CREATE TABLE %s.%s (\n%s\n)%s"
-        .formatted(
-            quoteIdentifier(table.schemaName()),
-            quoteIdentifier(table.name()),
-            columns,
-            options.isEmpty() ? "" : " WITH (" + options + ")");
-  }
-
-  private static String formatType(TableColumn column) {
-    TypeModifier modifier = column.modifier();
-    return modifier == null
-            || modifier.hasInferredScale()
-            || modifier.isPaddedLength()
-            || column.type().isNested()
-        ? formatType(column.type())
-        : modifier.toString();
-  }
-
-  private static String formatType(DataType type) {
-    return switch (type.kind()) {
-      case ARRAY -> formatType(type.getElementType()) + "[]";
-      case ROW ->
-          type.fields().stream()
-              .map(field -> quoteIdentifier(field.name()) + " " + formatType(field.type()))
-              .collect(Collectors.joining(", ", "row(", ")"));
-      case NUMERIC -> type.precision() == 0 ? "numeric" : type.toString();
-      default -> type.isBpchar() ? "bpchar" : type.toString();
-    };
   }
 }
