@@ -5,6 +5,7 @@ import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.channel.GateId;
 import io.crossdock.exchange.channel.OutputChannel;
 import io.crossdock.exchange.channel.ReceiverUnreachableException;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.plan.CpuShare;
@@ -206,9 +207,13 @@ final class LocalDeployment {
   }
 
   void publishMessages(StreamCommand.PublishMessages command) {
-    publishers
-        .computeIfAbsent(command.outputId(), outputId -> new MessagePublisher(this, outputId))
-        .postCommand(command);
+    MessagePublisher current = publishers.get(command.outputId());
+    if (current != null && current.getAttempt() == command.attempt()) {
+      current.postCommand(command);
+    } else {
+      Resources.closeAll(current);
+      publishers.put(command.outputId(), new MessagePublisher(this, command));
+    }
   }
 
   /** See {@link StreamCommand.Barrier}. */
