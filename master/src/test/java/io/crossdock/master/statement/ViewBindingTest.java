@@ -154,7 +154,7 @@ class ViewBindingTest {
     assertThat(runSql(session, "DROP VIEW v")).containsExactly("DROP VIEW");
   }
 
-  /** The plan is built in a loop, so only the recursions over the finished plan overflow. */
+  /** The plan is built in a loop, so only the recursions over the finished plan overflow. With 3 MB of stack, that depends on the JIT. */
   @Test
   void viewThatOverflowsTheStackDoesNotFailColumnChanges() {
     String creation =
@@ -166,7 +166,7 @@ class ViewBindingTest {
     List<String> tags =
         CompletableFuture.supplyAsync(
                 () -> runSql(session, "ALTER TABLE gates DROP COLUMN width; DROP VIEW v"),
-                action -> Thread.ofPlatform().stackSize(3 << 20).start(action))
+                action -> Thread.ofPlatform().stackSize(1 << 20).start(action))
             .join();
 
     assertThat(tags).containsExactly("ALTER TABLE", "DROP VIEW");
