@@ -45,6 +45,15 @@ class CsvInferenceTest {
         "Kiel,12 kg\nUlm,5\n",
         "Kiel,EUR 12\nUlm,5\n",
         "Kiel,#DIV/0!\nUlm,5\n",
+        "Kiel,<NA>\nUlm,5\n",
+        "Kiel,(null)\nUlm,5\n",
+        "Kiel,k.A.\nUlm,5\n",
+        "Kiel,NaT\nUlm,2024-01-01\n",
+        "Kiel,Feb 30 2024\nUlm,2024-01-01\n",
+        "Kiel,März 3 2024\nUlm,2024-01-01\n",
+        "Kiel,yes\nUlm,true\n",
+        "E1234,Ann\n1235,Bob\n",
+        "10:00,pending\n11:00,5\n",
         "name,city\n"
       })
   void requiresHeaderOptionIfTypesDoNotDecide(String content) {
@@ -65,13 +74,27 @@ class CsvInferenceTest {
 
   @Test
   void nameAboveTypedColumnIsHeader() throws IOException {
-    for (String header : List.of("hub,gates", "Ort,Größe", "都市,数量", "NA,_count", ",Q1")) {
+    for (String header : List.of("hub,gates", "Ort,Größe", "都市,数量", "NA,_count", ",Q1", "hub,FY2024", "hub,pm25")) {
       for (String value : List.of("4", "0.5", "007", "2026-03-15")) {
         assertThat(readRows(header + "\nKiel," + value)).containsExactly("Kiel|" + value);
       }
     }
     assertThat(readRows("hub,open\nKiel,true\n")).containsExactly("Kiel|t");
     assertThat(readRows("hub,gates\n", "hub,gates\nKiel,4\n")).containsExactly("Kiel|4");
+  }
+
+  @Test
+  void invalidValueOfAnotherDeclaredTypeIsAHeaderOnlyBesideADeclaredName() throws IOException {
+    String uuid = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
+    List<TableColumn> columns =
+        List.of(TableColumn.of("hub", DataType.TEXT), TableColumn.of("id", DataType.UUID));
+    for (String value : List.of(uuid.substring(0, 35), "abcdefab-cdef", "pending")) {
+      assertThatThrownBy(() -> readRows(columns, "Kiel,%s\nUlm,%s\n".formatted(value, uuid)))
+          .hasMessageContaining(HEADER_ERROR);
+    }
+    assertThat(readRows(columns, "hub,key\nUlm," + uuid)).containsExactly("Ulm|" + uuid);
+    assertThatThrownBy(() -> readRows(List.of(columns.getLast(), HUB_COLUMNS.getLast()), "%1$s,pending\n%1$s,5\n".formatted(uuid)))
+        .hasMessageContaining(HEADER_ERROR);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.stream;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +32,7 @@ final class MockSchemaRegistry implements AutoCloseable {
       new ConcurrentHashMap<>(Map.of("/subjects", "[\"events-value\"]"));
   private final Map<String, CompletableFuture<Void>> denialsByPath = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Void>> requestsByPath = new ConcurrentHashMap<>();
+  private final Map<String, Integer> versionCounts = new HashMap<>();
   private volatile @Nullable Fault fault;
   private int lastSchemaId;
 
@@ -52,18 +54,19 @@ final class MockSchemaRegistry implements AutoCloseable {
                 text.replace('\'', '"'),
                 "references",
                 Stream.of(references)
-                    .map(name -> Map.of("name", name, "subject", name, "version", 1))
+                    .map(name -> Map.of("name", name, "subject", name, "version", versionCounts.getOrDefault(name, 1)))
                     .toList()));
     if (!type.equals("AVRO")) {
       body.put("schemaType", type);
     }
-    for (String path :
-        List.of(
-            "/schemas/ids/" + ++lastSchemaId,
-            "/subjects/" + subject + "/versions/1",
-            "/subjects/" + subject + "/versions/latest")) {
-      bodiesByPath.put(path, JsonMapper.shared().writeValueAsString(body));
-    }
+    bodiesByPath.put(
+        "/schemas/ids/" + ++lastSchemaId, JsonMapper.shared().writeValueAsString(body));
+    int version = versionCounts.merge(subject, 1, Integer::sum);
+    body.put("version", version);
+    String path = "/subjects/" + subject + "/versions";
+    bodiesByPath.put(path + "/" + version, JsonMapper.shared().writeValueAsString(body));
+    bodiesByPath.put(path, IntStream.rangeClosed(1, version).boxed().toList().toString());
+    bodiesByPath.put(path + "/latest", JsonMapper.shared().writeValueAsString(body));
     return lastSchemaId;
   }
 

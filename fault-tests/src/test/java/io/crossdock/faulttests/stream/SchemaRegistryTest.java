@@ -358,6 +358,51 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void avroFieldKeepsItsValueUnderAllOfItsNames() throws Exception {
+    MirroredSource source =
+        createSource("renamed", "weight INT, a INT, c INT, unit TEXT", "format = 'avro'");
+    String schema = "{'type': 'record', 'name': 'E', 'fields': [%s]}";
+    String first = schema.formatted("{'name': 'Weight', 'type': 'int'}, {'name': 'a', 'type': 'int'}");
+    String laterFields =
+        """
+        {'name': 'weight', 'type': 'int', 'default': 0}, {'name': 'unit', 'type': 'string', 'default': '%s'},
+        {'name': '%s', 'aliases': ['%s'], 'type': 'int', 'default': 0}
+        """;
+    String third = schema.formatted(laterFields.formatted("lb", "c", "b"));
+    int firstId = registry.registerSchema("renamed-value", "AVRO", first);
+    registry.registerSchema(
+        "renamed-value", "AVRO", schema.formatted(laterFields.formatted("kg", "b", "a")));
+    int thirdId = registry.registerSchema("renamed-value", "AVRO", third);
+    source.sendBytes(null, encodeAvro(firstId, first, "{'Weight': 5, 'a': 6}"));
+    source.sendBytes(null, encodeAvro(thirdId, third, "{'weight': 7, 'unit': 't', 'c': 8}"));
+    source.assertRows("*", "5|6|6|kg", "7|8|8|t");
+  }
+
+  @Test
+  void viewStopsIfALaterAvroSchemaChangesTheEventsThatItHasRead() throws Exception {
+    MirroredSource source = createSource("late", "id BIGINT, unit TEXT", "format = 'avro'");
+    fixture.executeSql("CREATE MATERIALIZED VIEW late_ids AS SELECT id FROM late");
+    int firstId = registry.registerSchema("late-value", "AVRO", ID_RECORD);
+    source.sendBytes(null, encodeAvro(firstId, ID_RECORD, "{'id': 1}"));
+    source.assertRows("*", "1|null");
+
+    registry.registerSchema(
+        "late-value",
+        "AVRO",
+        ID_RECORD.replace("}]", "}, {'name': 'unit', 'type': 'string', 'default': 'kg'}]"));
+    fixture.waitForRows(
+        "SELECT state, error LIKE '%field \"unit\"%' FROM system.streams WHERE name = 'late_view'",
+        "failed|t");
+    fixture.executeSql("CREATE MATERIALIZED VIEW late_rebuilt AS TABLE late");
+    fixture.executeSql("RESUME JOB late_view SKIP MISSING OFFSETS");
+    source.sendBytes(null, encodeAvro(firstId, ID_RECORD, "{'id': 2}"));
+    fixture.waitForRows("TABLE late_rebuilt ORDER BY id", "1|kg", "2|kg");
+    fixture.waitForRows("TABLE late_ids ORDER BY id", "1", "2");
+    fixture.waitForRows("TABLE late_view ORDER BY id", "1|null", "2|kg");
+    fixture.executeSql("DROP SOURCE late CASCADE");
+  }
+
+  @Test
   void firstReadersOfAWorkerCompareTheRegistryWithTheSource() throws Exception {
     MirroredSource source = createSource("unread", "id BIGINT, total BIGINT", "format = 'avro'");
     int schemaId = registry.registerSchema("unread-value", "AVRO", ID_RECORD);

@@ -90,7 +90,12 @@ class ErrorTableDeletionTest {
         "code::int FROM events JOIN people USING (id)",
         "(code || id)::date FROM events JOIN people USING (id)",
         "make_date(pin + id, 13, 1) FROM events JOIN people USING (id)",
-        "pin FROM events e JOIN people p ON p.code::int = e.id"
+        "pin FROM events e JOIN people p ON p.code::int = e.id",
+        "id, max(code)::int FROM events JOIN people USING (id) GROUP BY id",
+        "pin, count(*) / (min(id) - 7) FROM events JOIN people USING (id) GROUP BY pin",
+        "sum(c::int) FROM (SELECT id, max(code) c FROM events JOIN people USING (id) GROUP BY id) q",
+        "a.code::int FROM (SELECT id, code FROM events JOIN people USING (id)) a JOIN events b USING (id)",
+        "a.id FROM (SELECT id, code FROM events JOIN people USING (id)) a JOIN events b ON a.id = b.id AND (a.code || b.id)::int > 0"
       })
   void erasureOfALookedUpTableCoversTheReasonsThatQuoteIt(String query) {
     runSql(
@@ -103,8 +108,8 @@ class ErrorTableDeletionTest {
     runSql(session, "CALL system.expire_snapshots('people')");
     broker.appendEvent("later");
     waitUntil(() -> runSql(session, "TABLE output_errors").size() == 2);
-    assertThat(runSql(session, "SELECT reason FROM output_errors"))
-        .as("the reasons after the erasure")
+    assertThat(runSql(session, "SELECT payload, reason FROM output_errors"))
+        .as("the payloads and reasons after the erasure")
         .noneMatch(reason -> reason.contains("zoe") || reason.contains("471"));
   }
 

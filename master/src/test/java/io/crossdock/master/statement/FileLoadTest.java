@@ -181,6 +181,38 @@ final class FileLoadTest {
   }
 
   @Test
+  void copyRefusesAMisspeltKeyOfANestedObject() throws IOException {
+    runSql(
+        session,
+        "CREATE TABLE boxes (id int, size ROW(length int, width int), parts ROW(name text, weight int)[])");
+    String copy = "COPY boxes FROM '%s' (FORMAT json)";
+    String misspelt = "{\"id\":1,\"size\":{\"length\":3,\"widht\":4}}\n";
+    for (String content : List.of(misspelt, "[" + misspelt + "]")) {
+      assertRefused(copy.formatted(writeFile(content)), "line 1", "size.widht", "size.width");
+    }
+    assertRefused(
+        copy.formatted(writeFile("{\"id\":1}\n{\"parts\":[{\"name\":\"a\",\"wieght\":1}]}\n")),
+        "line 2",
+        "parts.wieght");
+    runSql(session, copy.formatted(writeFile("{\"id\":1,\"size\":{\"length\":3}}\n")));
+    runSql(session, copy.formatted(writeFile(misspelt + "{\"size\":{\"Width\":5}}\n")));
+    assertThat(runSql(session, "SELECT count(*), sum((size).width) FROM boxes"))
+        .containsExactly("3|5");
+  }
+
+  @Test
+  void jsonNumberWithAZeroFractionIsExactOrAnError() throws IOException {
+    String query = "SELECT max(a)::numeric(20, 0) FROM read_json('%s')";
+    for (String number : List.of("9007199254740993.0", "9007199254740993e0")) {
+      String line = "{\"a\":%s}\n".formatted(number);
+      assertThat(runSql(session, query.formatted(writeFile("{\"a\":1.5}\n" + line))))
+          .containsExactly("9007199254740993");
+      assertRefused(
+          query.formatted(writeFile("{\"a\":1.5}\n".repeat(20_000) + line)), "line 20001", number);
+    }
+  }
+
+  @Test
   void parquetExportReadsBackWithItsColumnsAndValues() {
     String query =
         "SELECT INTERVAL '-1 month 2 days 0.000003 s' AS duration, avg(i) AS mean, '{\"a\": 1}'::jsonb AS b, '[1,  2]'::json AS j, 7::smallint AS s, ARRAY[INTERVAL '1 day'] AS waits, ARRAY[avg(i)] AS means FROM generate_series(1, 2) t(i)";
