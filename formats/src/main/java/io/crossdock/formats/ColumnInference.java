@@ -118,6 +118,11 @@ final class ColumnInference {
     return text != null && isPlainFractionRounded(text);
   }
 
+  /** Unlike in CSV, a number with a zero fraction is no integer. */
+  static boolean isJsonFloatRounded(String text) {
+    return text.length() > DOUBLE_EXACT_DIGITS && isPlainFractionRounded(text);
+  }
+
   /** {@code text} has a decimal point or an exponent, and no thousands separator. */
   static boolean isPlainFractionRounded(String text) {
     double nearest = Double.parseDouble(text);
@@ -289,7 +294,7 @@ final class ColumnInference {
           parser.skipChildren();
           members.put(name, JsonRecords.MAPPER.createArrayNode());
         } else if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
-            && isFractionRoundedByDouble(parser.getString())) {
+            && isJsonFloatRounded(parser.getString())) {
           members.put(name, DecimalNode.valueOf(parser.getDecimalValue()));
         } else {
           members.put(name, parser.readValueAsTree());

@@ -24,7 +24,15 @@ final class HeaderDetector {
    * header.
    */
   private static final Pattern NULL_MARKER =
-      Pattern.compile("(?i)#.*[!?]|#?n[/.]?a\\.?|\\\\n|null|none|nil|unknown|missing");
+      Pattern.compile("(?i)#.*[!?]|[<(\\[]?(?:#?n[/.]?[adt]\\.?|k\\. ?a\\.?|\\\\n|null|none|nil|na[nt]|unknown|undefined|missing|blank|empty|tb[ad])[>)\\]]?");
+
+  private static final Pattern BOOLEAN_WORD =
+      Pattern.compile("(?i)[tfyn]|yes|no|on|off|ja|nein|wahr|falsch|oui|non|vrai|faux|s[ií]");
+
+  private static final Pattern TWO_NUMBERS = Pattern.compile("\\d\\D+\\d");
+  private static final Pattern TIME = Pattern.compile("\\d?\\d(?::\\d\\d){1,2}");
+  private static final Pattern UUID =
+      Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
   private static final Pattern YEAR = Pattern.compile("(?:19|20)\\d\\d");
 
@@ -43,15 +51,44 @@ final class HeaderDetector {
     } else if (!columns.isEmpty() && header.getNames().equals(TextRecord.listNames(columns))) {
       return true;
     }
+    boolean hasDeclaredName = header.sharesName(TextRecord.listNames(columns));
     return !hasDataValue(layout, header)
         && IntStream.range(0, layout.columnCount())
             .anyMatch(index -> {
               String field = getField(header, index);
-              return canBeName(field)
-                  && (columns.isEmpty()
-                      ? hasOnlyTypedValues(layout.listSampleValues(index))
-                      : !PostgresReading.isValidValue(field, columns.get(index).type()));
+              if (!canBeName(field)) {
+                return false;
+              } else if (columns.isEmpty()) {
+                List<String> values = layout.listSampleValues(index);
+                return hasOnlyTypedValues(values)
+                    && !resemblesValue(field, ColumnInference.inferType(values.getFirst()));
+              }
+              DataType type = columns.get(index).type();
+              return (hasDeclaredName || indicatesHeader(type))
+                  && !PostgresReading.isValidValue(field, type)
+                  && !resemblesValue(field, type);
             });
+  }
+
+  /** An invalid UUID, array or JSON value cannot be told from a name. */
+  private static boolean indicatesHeader(DataType type) {
+    return type.isNumber()
+        || DateFormat.isDateType(type)
+        || type.kind() == TypeKind.TIME
+        || type.kind() == TypeKind.BOOLEAN;
+  }
+
+  /** Returns true if {@code field} can be a damaged value of {@code type}, or another spelling. */
+  private static boolean resemblesValue(String field, DataType type) {
+    if (type.kind() == TypeKind.BOOLEAN) {
+      return BOOLEAN_WORD.matcher(field).matches();
+    } else if (DateFormat.isDateType(type) && TWO_NUMBERS.matcher(field).find()) {
+      return true;
+    }
+    // Names such as FY2024 and pm25 have digits too.
+    String text = YEAR.matcher(field).replaceAll("");
+    return text.chars().filter(Character::isDigit).count()
+        > text.chars().filter(Character::isLetter).count();
   }
 
   /**
@@ -116,6 +153,8 @@ final class HeaderDetector {
     return Stream.<Predicate<String>>of(
             value -> ValueFormat.isNumber(value) || ColumnInference.inferType(value).isNumber(),
             ValueFormat::isDate,
+            TIME.asMatchPredicate(),
+            UUID.asMatchPredicate(),
             value -> ColumnInference.inferType(value).equals(DataType.BOOLEAN))
         .anyMatch(isOfType -> isOfType.test(field) && values.stream().allMatch(isOfType));
   }

@@ -51,6 +51,7 @@ public final class JsonRecords {
 
   private @Nullable String firstUnknownKey;
   private long unknownKeyLine;
+  private final NestedKeys nestedKeys;
   private Consumer<String> keyListener = _ -> {};
 
   /** Creates a reader of a sample, which does not compare the objects with {@code columns}. */
@@ -83,6 +84,7 @@ public final class JsonRecords {
         column -> typesByName.putIfAbsent(column.name().toLowerCase(Locale.ROOT), column.type()));
     this.input = input;
     this.columns = columns;
+    nestedKeys = new NestedKeys(columns);
     columnNames =
         columns.stream().map(column -> column.name().toLowerCase(Locale.ROOT)).distinct().toList();
     parser = MAPPER.createParser(input);
@@ -107,8 +109,9 @@ public final class JsonRecords {
       int end = scanner.scanLine(data, start);
       if (end != PlainObjectScanner.NO_MATCH) {
         objects.appendBytes(data, start, end - 1 - start);
-        input.skipToLine(end);
         line = ++scannedLineCount;
+        nestedKeys.recordObject(data, start, end - 1 - start, line);
+        input.skipToLine(end);
         foundColumns.or(scanner.getPresentColumns());
         recordUnknownKey(scanner.findUnknownKey());
         return true;
@@ -143,7 +146,9 @@ public final class JsonRecords {
       try (JsonGenerator generator = MAPPER.createGenerator(bytes)) {
         copyObject(generator);
       }
-      return bytes.toByteArray();
+      byte[] object = bytes.toByteArray();
+      nestedKeys.recordObject(object, 0, object.length, line);
+      return object;
     } catch (JacksonException failure) {
       if (failure.getCause() instanceof IOException cause) {
         throw new UncheckedIOException(cause);
@@ -157,17 +162,22 @@ public final class JsonRecords {
 
   /**
    * At the end of a part, fails if the file has an unknown key, and no object has the key of some
-   * column. That key is probably misspelt, and the column would be NULL.
+   * column. That key is probably misspelt, and the column would be NULL. The same holds for the
+   * fields of each ROW type.
    */
   public void checkColumnKeys() throws IOException {
-    if (firstUnknownKey == null || hasAllColumns()) {
+    NestedKeys.Mismatch mismatch =
+        firstUnknownKey == null || hasAllColumns()
+            ? nestedKeys.findMismatch()
+            : new NestedKeys.Mismatch(unknownKeyLine, describeMissingKey());
+    if (mismatch == null) {
       return;
     } else if (input.hasFileStart() && input.hasFileEnd()) {
-      throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, unknownKeyLine, describeMissingKey());
+      throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, mismatch.line(), mismatch.message());
     }
     input.selectRange(0, input.getFileSize());
     JsonRecords wholeFile = new JsonRecords(input, columns);
-    while (!wholeFile.hasAllColumns() && wholeFile.readObject() != null) {
+    while (!(wholeFile.hasAllColumns() && wholeFile.nestedKeys.hasAllFields()) && wholeFile.readObject() != null) {
       // Reading an object records its keys.
     }
     wholeFile.checkColumnKeys();
@@ -259,7 +269,7 @@ public final class JsonRecords {
       case BIGINT, DOUBLE, NUMERIC ->
           token == JsonToken.VALUE_NUMBER_FLOAT
               ? !(type.equals(DataType.DOUBLE)
-                  && ColumnInference.isFractionRoundedByDouble(parser.getString()))
+                  && ColumnInference.isJsonFloatRounded(parser.getString()))
               : (token.isNumeric() && ColumnInference.isNumberOfType(parser.getString(), type));
       case TEXT ->
           !emptyColumnNames.contains(name)

@@ -193,7 +193,7 @@ final class StreamSystemTables {
     return rows;
   }
 
-  /** Returns one row per view or sink. Those of one source have the same job id and counters. */
+  /** Returns one row per view or sink. Those of one source have the same job id and task counts. */
   private List<JobSummary> listJobs() {
     MetadataSnapshot snapshot = log.readSnapshot();
     Map<String, JobHistory> histories = ownedJobs.get();
@@ -220,7 +220,7 @@ final class StreamSystemTables {
                 Instant.ofEpochMilli(output.createdMillis()),
                 0,
                 System.currentTimeMillis() - output.createdMillis(),
-                history.getCounters()));
+                history.getCounters(output.getId())));
       }
     }
     return rows;

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.kafka;
 
+import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -165,6 +166,10 @@ public final class TopicReader implements AutoCloseable {
         topicId = watcher.getTopicId();
         description = watcher.getDescription();
         fetcher.fetchRecords(partitionCount);
+        SchemaRegistry registry = layout.registry();
+        if (registry != null && partitionCount > 0 && assignment.isOfStream()) {
+          registry.startRefresh(String.valueOf(topicId));
+        }
         if (assignment.stopsAtLogEnd() && fetcher.hasReachedStopOffsets()) {
           queue.publishEnd();
           return;

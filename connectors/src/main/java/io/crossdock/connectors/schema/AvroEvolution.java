@@ -1,5 +1,13 @@
 package io.crossdock.connectors.schema;
 
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.function.BiPredicate;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.ArrayList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ListMultimap;
@@ -19,36 +27,42 @@ import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the latest schema of a subject adds to the records of an earlier one: the defaults of its
- * new fields, and the new names of its renamed ones. Immutable.
+ * What the other versions of a subject add to the records of one: the defaults of later fields, and
+ * the other names of renamed ones. A further version only adds to that. Immutable.
  */
 final class AvroEvolution {
   static final AvroEvolution NONE = new AvroEvolution();
 
+  /** A schema of a subject. Its {@code number} is positive, and increases with registration. */
+  record Version(int number, Schema schema) {}
+
+  /** {@code version} first had the name; 0 if the writer's schema or an earlier one has it. */
+  record FieldName(String name, int version) {}
+
   /** {@code encodedDefault} is the default in Avro's binary encoding. */
   @SuppressWarnings("ArrayRecordComponent")
-  record AddedField(Schema.Field field, byte[] encodedDefault) {}
+  record AddedField(Schema schema, byte[] encodedDefault, List<FieldName> names) {}
 
   /** Both by the full name of the writer's record. */
   private final ListMultimap<String, AddedField> addedFields = ArrayListMultimap.create();
 
-  private final Table<String, String, String> newNames = HashBasedTable.create();
+  private final Table<String, String, List<FieldName>> fieldNames = HashBasedTable.create();
 
   private AvroEvolution() {}
 
-  AvroEvolution(Schema writerSchema, Schema latestSchema) throws IOException {
-    Map<String, Schema> latestRecords = new HashMap<>();
-    List<Schema> records = listRecords(latestSchema);
-    // Avro resolves records by their unqualified names and their aliases.
-    records.forEach(record -> latestRecords.put(record.getName(), record));
-    records.forEach(record -> record.getAliases().forEach(name -> latestRecords.put(name, record)));
-    records.forEach(record -> latestRecords.put(record.getFullName(), record));
+  /** If {@code versions}, which ascend, lack {@code writerSchema}, it precedes them. */
+  AvroEvolution(Schema writerSchema, List<Version> versions) {
+    String writerText = writerSchema.toString();
+    int writerIndex =
+        Iterables.indexOf(versions, version -> version.schema().toString().equals(writerText));
     for (Schema written : listRecords(writerSchema)) {
-      Schema latest =
-          latestRecords.getOrDefault(written.getFullName(), latestRecords.get(written.getName()));
-      if (latest != null) {
-        compareRecords(written, latest);
+      for (Schema.Field field : written.getFields()) {
+        List<FieldName> names = new ArrayList<>(List.of(new FieldName(field.name(), 0)));
+        addAliases(written, field, names);
+        fieldNames.put(written.getFullName(), field.name(), names);
       }
+      addEarlierNames(written, versions.subList(0, Math.max(0, writerIndex)));
+      addLaterFields(written, versions.subList(writerIndex + 1, versions.size()));
     }
   }
 
@@ -56,30 +70,108 @@ final class AvroEvolution {
     return addedFields.isEmpty() ? List.of() : addedFields.get(record.getFullName());
   }
 
-  @Nullable String findNewName(Schema record, Schema.Field field) {
-    return newNames.isEmpty() ? null : newNames.get(record.getFullName(), field.name());
+  /** Returns the field's own name, followed by its others. */
+  List<FieldName> listNames(Schema record, Schema.Field field) {
+    List<FieldName> names = fieldNames.get(record.getFullName(), field.name());
+    return names == null ? List.of(new FieldName(field.name(), 0)) : names;
   }
 
-  private void compareRecords(Schema written, Schema latest) throws IOException {
-    for (Schema.Field field : latest.getFields()) {
-      if (written.getField(field.name()) != null) {
+  private static void addAliases(Schema written, Schema.Field field, List<FieldName> names) {
+    field.aliases().stream()
+        .filter(alias -> written.getField(alias) == null)
+        .forEach(alias -> addName(names, new FieldName(alias, 0)));
+  }
+
+  private static void addName(List<FieldName> names, FieldName added) {
+    if (names.stream().map(FieldName::name).noneMatch(added.name()::equals)) {
+      names.add(added);
+    }
+  }
+
+  private void addEarlierNames(Schema written, List<Version> earlierVersions) {
+    Schema successor = written;
+    for (Version version : earlierVersions.reversed()) {
+      Schema earlier = findRecord(version.schema(), successor, (a, b) -> isSuccessor(b, a));
+      if (earlier == null) {
         continue;
       }
-      Optional<String> oldName =
-          field.aliases().stream().filter(alias -> written.getField(alias) != null).findFirst();
-      if (oldName.isPresent()) {
-        newNames.put(written.getFullName(), oldName.get(), field.name());
-      } else if (field.hasDefaultValue() && !JsonProperties.NULL_VALUE.equals(field.defaultVal())) {
-        addedFields.put(written.getFullName(), new AddedField(field, encodeDefault(field)));
+      successor = earlier;
+      for (List<FieldName> names : fieldNames.row(written.getFullName()).values()) {
+        earlier.getFields().stream()
+            .filter(field -> names.contains(new FieldName(field.name(), 0)))
+            .toList()
+            .forEach(field -> addAliases(written, field, names));
       }
     }
   }
 
-  private static byte[] encodeDefault(Schema.Field field) throws IOException {
+  private void addLaterFields(Schema written, List<Version> laterVersions) {
+    // The names of a field, under each name that it has had since the writer's version.
+    Map<String, List<FieldName>> knownFields =
+        new LinkedHashMap<>(fieldNames.row(written.getFullName()));
+    Schema predecessor = written;
+    for (Version version : laterVersions) {
+      Schema later = findRecord(version.schema(), predecessor, AvroEvolution::isSuccessor);
+      if (later == null) {
+        continue;
+      }
+      predecessor = later;
+      for (Schema.Field field : later.getFields()) {
+        List<FieldName> names = findKnownField(later, field, knownFields);
+        if (names == null && field.hasDefaultValue()) {
+          names = new ArrayList<>();
+          if (!JsonProperties.NULL_VALUE.equals(field.defaultVal())) {
+            addedFields.put(
+                written.getFullName(), new AddedField(field.schema(), encodeDefault(field), names));
+          }
+        }
+        if (names != null) {
+          addName(names, new FieldName(field.name(), version.number()));
+          knownFields.put(field.name(), names);
+        }
+      }
+    }
+  }
+
+  /** Like a column, a field also matches in another letter case. */
+  private static @Nullable List<FieldName> findKnownField(
+      Schema record, Schema.Field field, Map<String, List<FieldName>> knownFields) {
+    return Stream.of(
+            Stream.of(field.name()),
+            field.aliases().stream(),
+            knownFields.keySet().stream()
+                .filter(name -> name.equalsIgnoreCase(field.name()) && record.getField(name) == null))
+        .flatMap(Function.identity())
+        .map(knownFields::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable Schema findRecord(
+      Schema root, Schema record, BiPredicate<Schema, Schema> matcher) {
+    return listRecords(root).stream()
+        .filter(candidate -> matcher.test(record, candidate))
+        .max(Comparator.comparing(candidate -> candidate.getFullName().equals(record.getFullName())))
+        .orElse(null);
+  }
+
+  /** Avro resolves records by their unqualified names and their aliases. */
+  private static boolean isSuccessor(Schema earlier, Schema later) {
+    return later.getName().equals(earlier.getName())
+        || later.getAliases().contains(earlier.getFullName())
+        || later.getAliases().contains(earlier.getName());
+  }
+
+  private static byte[] encodeDefault(Schema.Field field) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     GenericData data = new GenericData();
-    new GenericDatumWriter<>(field.schema(), data)
-        .write(data.getDefaultValue(field), EncoderFactory.get().directBinaryEncoder(bytes, null));
+    try {
+      new GenericDatumWriter<>(field.schema(), data)
+          .write(data.getDefaultValue(field), EncoderFactory.get().directBinaryEncoder(bytes, null));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return bytes.toByteArray();
   }
 

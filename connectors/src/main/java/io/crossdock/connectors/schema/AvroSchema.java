@@ -1,5 +1,9 @@
 package io.crossdock.connectors.schema;
 
+import java.util.Optional;
+import io.crossdock.connectors.schema.AvroEvolution.FieldName;
+import com.google.common.collect.Lists;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,18 +35,86 @@ final class AvroSchema implements MessageSchema {
   private static final int MAX_VALUES_PER_BYTE = 64;
 
   private final Schema rootSchema;
-  private volatile AvroEvolution evolution = AvroEvolution.NONE;
+  private volatile AvroEvolution evolution;
 
   /** Each of {@code texts} follows those that it refers to, and the last one is the schema. */
   AvroSchema(List<String> texts) {
     Schema.Parser parser =
         new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     rootSchema = texts.stream().distinct().map(parser::parse).toList().getLast();
+    evolution = new AvroEvolution(rootSchema, List.of());
   }
 
-  /** Makes later messages have the defaults and the field names of {@code latest} too. */
-  void setLatestSchema(AvroSchema latest) throws IOException {
-    evolution = new AvroEvolution(rootSchema, latest.rootSchema);
+  AvroEvolution.Version toVersion(int number) {
+    return new AvroEvolution.Version(number, rootSchema);
+  }
+
+  /** Makes later messages have the defaults and the field names of {@code versions} too. */
+  void setVersions(List<AvroEvolution.Version> versions) {
+    evolution = new AvroEvolution(rootSchema, versions);
+  }
+
+  /** Returns a selected field that has a value only because of a version after {@code version}. */
+  Optional<String> findLaterField(int version, FieldSelection selection) {
+    return findLaterField(rootSchema, version, selection, new HashSet<>());
+  }
+
+  private Optional<String> findLaterField(
+      Schema schema,
+      int version,
+      FieldSelection selection,
+      Set<Map.Entry<String, FieldSelection>> visitedRecords) {
+    if (schema.getType() != Schema.Type.RECORD) {
+      FieldSelection childSelection =
+          schema.getType() == Schema.Type.MAP && !selection.isRow()
+              ? requireNonNull(selection.findField(""))
+              : selection;
+      return listChildren(schema).stream()
+          .flatMap(child -> findLaterField(child, version, childSelection, visitedRecords).stream())
+          .findFirst();
+    } else if (!visitedRecords.add(Map.entry(schema.getFullName(), selection))) {
+      return Optional.empty();
+    }
+    AvroEvolution current = evolution;
+    List<FieldName> selectedNames = new ArrayList<>();
+    for (Schema.Field field : schema.getFields()) {
+      for (FieldName name : selectNames(current.listNames(schema, field), selection)) {
+        selectedNames.add(name);
+        FieldSelection fieldSelection = requireNonNull(selection.findField(name.name()));
+        Optional<String> nested =
+            findLaterField(field.schema(), version, fieldSelection, visitedRecords);
+        if (nested.isPresent()) {
+          return nested;
+        }
+      }
+    }
+    List<String> writtenNames = selectedNames.stream().map(FieldName::name).toList();
+    current.listAddedFields(schema).stream()
+        .flatMap(added -> selectNames(added.names(), selection).stream())
+        .filter(name -> !selection.sharesField(name.name(), writtenNames))
+        .forEach(selectedNames::add);
+    return selectedNames.stream()
+        .filter(name -> name.version() > version)
+        .map(FieldName::name)
+        .findFirst();
+  }
+
+  /**
+   * Returns the first of {@code names} for each selected field. Only a row reads other names than
+   * the first, so that a column outlasts a rename.
+   */
+  private static List<FieldName> selectNames(List<FieldName> names, FieldSelection selection) {
+    if (names.size() == 1 || !selection.isRow()) {
+      return selection.findField(names.getFirst().name()) == null ? List.of() : names.subList(0, 1);
+    }
+    List<FieldName> selectedNames = new ArrayList<>();
+    for (FieldName name : names) {
+      if (selection.findField(name.name()) != null
+          && !selection.sharesField(name.name(), Lists.transform(selectedNames, FieldName::name))) {
+        selectedNames.add(name);
+      }
+    }
+    return selectedNames;
   }
 
   @Override
@@ -151,20 +223,10 @@ final class AvroSchema implements MessageSchema {
         Schema schema, @Nullable FieldSelection selection, int depth) throws IOException {
       Map<String, @Nullable Object> fields = new LinkedHashMap<>();
       for (Schema.Field field : schema.getFields()) {
-        List<String> names = new ArrayList<>(1);
-        FieldSelection fieldSelection = null;
-        for (String name : listNames(schema, field, selection)) {
-          FieldSelection named = selection == null ? null : selection.findField(name);
-          if (named != null) {
-            names.add(name);
-            fieldSelection =
-                fieldSelection == null || fieldSelection.equals(named) ? named : FieldSelection.ALL;
-          }
-        }
-        Object value = readValue(field.schema(), fieldSelection, depth);
-        for (String name : names) {
-          budget.reserveValue();
-          fields.put(name, value);
+        if (selection == null) {
+          readValue(field.schema(), null, depth);
+        } else {
+          readField(field.schema(), selectNames(evolution.listNames(schema, field), selection), selection, depth, fields);
         }
       }
       if (selection != null) {
@@ -178,36 +240,42 @@ final class AvroSchema implements MessageSchema {
       return fields;
     }
 
+    /** Adds the value to {@code fields} under each of {@code names}, which are selected. */
+    private void readField(
+        Schema schema,
+        List<FieldName> names,
+        FieldSelection selection,
+        int depth,
+        Map<String, @Nullable Object> fields)
+        throws IOException {
+      FieldSelection fieldSelection = null;
+      for (FieldName name : names) {
+        FieldSelection named = selection.findField(name.name());
+        fieldSelection =
+            fieldSelection == null || fieldSelection.equals(named) ? named : FieldSelection.ALL;
+      }
+      Object value = readValue(schema, fieldSelection, depth);
+      for (FieldName name : names) {
+        budget.reserveValue();
+        fields.put(name.name(), value);
+      }
+    }
+
     private void addDefaults(
         Schema schema, FieldSelection selection, int depth, Map<String, @Nullable Object> fields)
         throws IOException {
       for (AvroEvolution.AddedField added : evolution.listAddedFields(schema)) {
-        FieldSelection fieldSelection = selection.findField(added.field().name());
-        if (fieldSelection != null) {
-          budget.reserveValue();
+        List<FieldName> names =
+            selectNames(added.names(), selection).stream()
+                .filter(name -> !selection.sharesField(name.name(), fields.keySet()))
+                .toList();
+        if (!names.isEmpty()) {
           // A record without fields has no bytes, which would admit no value.
           byte[] bytes = Arrays.copyOf(added.encodedDefault(), added.encodedDefault().length + 1);
-          fields.putIfAbsent(
-              added.field().name(),
-              new Reader(bytes, 0, AvroEvolution.NONE, budget)
-                  .readValue(added.field().schema(), fieldSelection, depth));
+          new Reader(bytes, 0, AvroEvolution.NONE, budget)
+              .readField(added.schema(), names, selection, depth, fields);
         }
       }
-    }
-
-    /** In a row, a field also has the names of its aliases, so a column outlasts a rename. */
-    private List<String> listNames(
-        Schema schema, Schema.Field field, @Nullable FieldSelection selection) {
-      String newName = evolution.findNewName(schema, field);
-      if (selection == null
-          || !selection.isRow()
-          || (field.aliases().isEmpty() && newName == null)) {
-        return List.of(field.name());
-      }
-      return Stream.concat(
-              newName == null ? Stream.of(field.name()) : Stream.of(field.name(), newName),
-              field.aliases().stream().filter(alias -> schema.getField(alias) == null))
-          .toList();
     }
 
     private List<@Nullable Object> readArray(

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.schema;
 
+import java.util.Collection;
 import io.crossdock.connectors.json.FieldNames;
 import io.crossdock.vector.DataType;
 import java.util.List;
@@ -40,6 +41,14 @@ public final class FieldSelection {
   /** Returns true if fields are read by their declared names. */
   boolean isRow() {
     return names != null;
+  }
+
+  /** Returns true if {@code name}, which is read, and one of {@code others} fill the same field. */
+  boolean sharesField(String name, Collection<String> others) {
+    FieldNames declared = names;
+    return declared == null
+        ? others.contains(name)
+        : others.stream().anyMatch(other -> declared.findField(other) == declared.findField(name));
   }
 
   /** Returns null if the field is not read. */

@@ -1,5 +1,9 @@
 package io.crossdock.connectors.schema;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -31,19 +35,23 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The schemas that one reader has loaded from a registry with Confluent's REST API. One thread
- * loads them, and any thread can decode.
+ * The schemas that one reader has loaded from a registry with Confluent's REST API. Thread-safe.
  */
 public final class SchemaRegistry {
-  private static final int MAX_REFERENCE_COUNT = 256;
   private static final int SCHEMA_NOT_FOUND = 40403;
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+  private static final Logger LOGGER = LoggerFactory.getLogger(SchemaRegistry.class);
+
   private final String url;
   private final RegistryClient client;
   private final SourceDefinition source;
   private final Map<Integer, MessageSchema> schemasById = new ConcurrentHashMap<>();
   private final Map<Integer, Long> fingerprints = new ConcurrentHashMap<>();
   private final Map<Integer, Long> storedFingerprints;
-  private final ListMultimap<String, AvroSchema> avroSchemasBySubject = ArrayListMultimap.create();
+  private final AvroSubjects avroSubjects;
+  private final Set<Integer> deletedIds = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isRefreshing = new AtomicBoolean();
+  private volatile long nextRefreshNanos = System.nanoTime() + REFRESH_INTERVAL.toNanos();
 
   /**
    * The options of {@code source} are decrypted.
@@ -60,12 +68,57 @@ public final class SchemaRegistry {
             source.options().get(SourceEncoding.REGISTRY_USERNAME),
             source.options().get(SourceEncoding.REGISTRY_PASSWORD));
     this.source = source;
+    avroSubjects = new AvroSubjects(url, client, KafkaSettings.getTopic(source));
     this.storedFingerprints = Map.copyOf(storedFingerprints);
   }
 
   /** Returns a live view of the fingerprints of the loaded schemas, by id. */
   public Map<Integer, Long> getFingerprints() {
     return Collections.unmodifiableMap(fingerprints);
+  }
+
+  /**
+   * Returns, by the id of each loaded Avro schema, the last version of its subject whose defaults
+   * and names apply to messages from now on; 0 if there is none. The map is immutable.
+   */
+  public Map<Integer, Integer> getAppliedVersions() {
+    return avroSubjects.getAppliedVersions();
+  }
+
+  /**
+   * Returns a selected field that a message of {@code schemaId} lacked while {@code version} was the
+   * last applied one, and that it has now.
+   */
+  public Optional<String> findLaterField(int schemaId, int version, FieldSelection selection) {
+    return avroSubjects.findSchema(schemaId).flatMap(schema -> schema.findLaterField(version, selection));
+  }
+
+  /**
+   * At most once per {@link #REFRESH_INTERVAL}, applies the new versions of the subjects on another
+   * thread, so that an unreachable registry delays no record with a loaded schema.
+   */
+  public void startRefresh(String topicId) {
+    if (System.nanoTime() - nextRefreshNanos < 0 || !isRefreshing.compareAndSet(false, true)) {
+      return;
+    }
+    Thread.startVirtualThread(() -> {
+      try {
+        for (int schemaId : storedFingerprints.keySet()) {
+          // An output can have read the last message of a schema before this reader started.
+          if (!schemasById.containsKey(schemaId)
+              && !deletedIds.contains(schemaId)
+              && !tryLoadSchema(topicId, schemaId)) {
+            deletedIds.add(schemaId);
+          }
+        }
+        avroSubjects.refreshSubjects();
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        LOGGER.debug("Could not refresh the schemas of source {}: {}", source.name(), e.toString());
+      } finally {
+        nextRefreshNanos = System.nanoTime() + REFRESH_INTERVAL.toNanos();
+        isRefreshing.set(false);
+      }
+    });
   }
 
   /**
@@ -184,7 +237,7 @@ public final class SchemaRegistry {
   }
 
   /** Returns false if the registry has no such schema. */
-  private boolean tryLoadSchema(String topicId, int schemaId) throws InterruptedException {
+  private synchronized boolean tryLoadSchema(String topicId, int schemaId) throws InterruptedException {
     try {
       if (schemasById.isEmpty()
           && !storedFingerprints.isEmpty()
@@ -200,13 +253,17 @@ public final class SchemaRegistry {
 
   private boolean tryRequestSchema(String topicId, int schemaId)
       throws IOException, InterruptedException, DescriptorValidationException {
+    if (schemasById.containsKey(schemaId)) {
+      return true;
+    }
     Response response = client.sendRequest("/schemas/ids/" + schemaId);
     if (response.isNotFound() && response.body().path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
       return false;
     }
-    Map<String, String> textsByName = new LinkedHashMap<>();
-    collectTexts("schema " + schemaId, response.requireBody(), new HashSet<>(), textsByName);
-    MessageSchema schema = parseSchema(response.body(), textsByName);
+    MessageSchema schema =
+        parseSchema(
+            response.requireBody(),
+            SchemaTexts.collectTexts(client, "schema " + schemaId, response.body()));
     long fingerprint = schema.computeFingerprint();
     // This precedes the history, which would keep the schema of a wrong registry.
     long storedFingerprint = storedFingerprints.getOrDefault(schemaId, fingerprint);
@@ -224,59 +281,16 @@ public final class SchemaRegistry {
           "the registry returned another schema for an id of the topic before. If it is the right registry now, restart the workers");
     }
     if (schema instanceof AvroSchema avro) {
-      applyLatestSchema(schemaId, avro);
+      avroSubjects.addSchema(schemaId, avro);
     }
     schemasById.put(schemaId, schema);
     fingerprints.put(schemaId, fingerprint);
     return true;
   }
 
-  /** A new schema can show that its subject has evolved, so this updates the earlier ones too. */
-  private void applyLatestSchema(int schemaId, AvroSchema schema)
-      throws IOException, InterruptedException, DescriptorValidationException {
-    String subject = findSubject(schemaId);
-    Response response = client.sendRequest(formatSubjectPath(subject) + "/versions/latest");
-    if (response.isNotFound()) {
-      return;
-    }
-    Map<String, String> textsByName = new LinkedHashMap<>();
-    collectTexts(
-        "the latest schema of " + subject, response.requireBody(), new HashSet<>(), textsByName);
-    if (parseSchema(response.body(), textsByName) instanceof AvroSchema latest) {
-      avroSchemasBySubject.put(subject, schema);
-      for (AvroSchema earlier : avroSchemasBySubject.get(subject)) {
-        earlier.setLatestSchema(latest);
-      }
-    }
-  }
-
-  /** Prefers the subjects that have the name of the topic. */
-  private String findSubject(int schemaId) throws IOException, InterruptedException {
-    Response response = client.sendRequest("/schemas/ids/%d/versions".formatted(schemaId));
-    List<String> subjects =
-        response.isNotFound()
-            ? List.of()
-            : response
-                .requireBody()
-                .valueStream()
-                .map(version -> version.path("subject").asString(""))
-                .filter(subject -> !subject.isEmpty())
-                .toList();
-    String topic = KafkaSettings.getTopic(source);
-    return Stream.concat(
-            Stream.of(topic + "-value", topic + "-key").filter(subjects::contains),
-            subjects.stream())
-        .findFirst()
-        .orElse(topic + "-value");
-  }
-
-  private static String formatSubjectPath(String subject) {
-    return "/subjects/" + URLEncoder.encode(subject, UTF_8).replace("+", "%20");
-  }
-
   private static MessageSchema parseSchema(JsonNode body, Map<String, String> textsByName)
       throws IOException, DescriptorValidationException {
-    String type = body.hasNonNull("schemaType") ? body.path("schemaType").asString() : "AVRO";
+    String type = SchemaTexts.getType(body);
     return switch (type) {
       case "AVRO" -> new AvroSchema(List.copyOf(textsByName.values()));
       case "PROTOBUF" -> new ProtobufSchema(textsByName);
@@ -285,28 +299,4 @@ public final class SchemaRegistry {
     };
   }
 
-  /** Adds the text of {@code schema} after those of its references. */
-  private void collectTexts(
-      String name, JsonNode schema, Set<String> visitedNames, Map<String, String> textsByName)
-      throws IOException, InterruptedException {
-    if (!schema.path("schema").isString()) {
-      throw new IOException("the response for %s has no schema".formatted(name));
-    }
-    if (visitedNames.size() > MAX_REFERENCE_COUNT) {
-      throw new IOException("it has more than %d references".formatted(MAX_REFERENCE_COUNT));
-    }
-    for (JsonNode reference : schema.path("references")) {
-      String referenceName = reference.path("name").asString();
-      if (visitedNames.add(referenceName)) {
-        String path =
-            "%s/versions/%d?deleted=true"
-                .formatted(
-                    formatSubjectPath(reference.path("subject").asString()),
-                    reference.path("version").asInt());
-        collectTexts(
-            referenceName, client.sendRequest(path).requireBody(), visitedNames, textsByName);
-      }
-    }
-    textsByName.put(name, schema.path("schema").asString());
-  }
 }

@@ -111,7 +111,7 @@ final class DefectivePlanUpgrade {
                 ? CorrectedFunctions.findDefect(stored)
                     .or(() -> CorrectedFunctions.findLiteralDefect(output.streamSqlTexts()))
                 : Optional.empty())
-        .or(() -> Version5Defects.findDefect(stored, output.streamSqlTexts()))
+        .or(() -> Version5Defects.findDefect(stored, current.orElse(null), output.streamSqlTexts()))
         .or(() ->
             // The search path is not stored, so a query that plans with any path can be valid.
             errors.size() == searchPaths.size()

@@ -1,5 +1,6 @@
 package io.crossdock.plan.stream;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
@@ -15,11 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param positions by partition id; an absent partition starts at offset 0
  * @param schemaFingerprints of the registry's schemas that the output has read, by id; detects
  *     another registry. It keeps only the highest ids, and is empty before cluster version 5
+ * @param appliedVersions by the id of an Avro schema, the last version of its subject whose defaults
+ *     and names all of its events have had. It keeps only the highest ids
  */
 public record SourceOffsets(
     @Nullable String topicId,
     Map<Integer, Position> positions,
-    Map<Integer, Long> schemaFingerprints) {
+    Map<Integer, Long> schemaFingerprints,
+    Map<Integer, Integer> appliedVersions) {
   /** Part of the error of an output that can have missed a tombstone. */
   public static final String TOMBSTONE_ERROR = "which can include tombstones";
 
@@ -35,19 +39,39 @@ public record SourceOffsets(
   private static final int MAX_FINGERPRINT_COUNT = 16;
 
   public SourceOffsets {
-    // Stored offsets can lack this component.
-    schemaFingerprints = Objects.requireNonNullElse(schemaFingerprints, Map.of());
-    if (schemaFingerprints.size() > MAX_FINGERPRINT_COUNT) {
-      TreeMap<Integer, Long> highest = new TreeMap<>(schemaFingerprints);
-      while (highest.size() > MAX_FINGERPRINT_COUNT) {
-        highest.pollFirstEntry();
-      }
-      schemaFingerprints = highest;
-    }
+    // Stored offsets can lack these components. Cluster version 5 applied no later version.
+    schemaFingerprints = keepHighestIds(Objects.requireNonNullElse(schemaFingerprints, Map.of()));
+    appliedVersions =
+        keepHighestIds(
+            Objects.requireNonNullElse(
+                appliedVersions,
+                schemaFingerprints.keySet().stream().collect(Collectors.toMap(id -> id, _ -> 0))));
+  }
+
+  public SourceOffsets(
+      @Nullable String topicId,
+      Map<Integer, Position> positions,
+      Map<Integer, Long> schemaFingerprints) {
+    this(topicId, positions, schemaFingerprints, Map.of());
   }
 
   public SourceOffsets(@Nullable String topicId, Map<Integer, Position> positions) {
     this(topicId, positions, Map.of());
+  }
+
+  private static <T> Map<Integer, T> keepHighestIds(Map<Integer, T> valuesById) {
+    if (valuesById.size() <= MAX_FINGERPRINT_COUNT) {
+      return valuesById;
+    }
+    TreeMap<Integer, T> highest = new TreeMap<>(valuesById);
+    while (highest.size() > MAX_FINGERPRINT_COUNT) {
+      highest.pollFirstEntry();
+    }
+    return highest;
+  }
+
+  public SourceOffsets withAppliedVersions(Map<Integer, Integer> versions) {
+    return new SourceOffsets(topicId, positions, schemaFingerprints, versions);
   }
 
   /**
@@ -101,7 +125,9 @@ public record SourceOffsets(
     boolean keepsId = newer.topicId == null || (newer.hasZeroTopicId() && topicId != null);
     Map<Integer, Long> fingerprints = new TreeMap<>(schemaFingerprints);
     fingerprints.putAll(newer.schemaFingerprints);
-    return new SourceOffsets(keepsId ? topicId : newer.topicId, merged, fingerprints);
+    Map<Integer, Integer> versions = new TreeMap<>(appliedVersions);
+    newer.appliedVersions.forEach((id, version) -> versions.merge(id, version, Math::min));
+    return new SourceOffsets(keepsId ? topicId : newer.topicId, merged, fingerprints, versions);
   }
 
   /** Returns the error of an output whose broker reports {@link #ZERO_TOPIC_ID}. */
@@ -118,7 +144,7 @@ public record SourceOffsets(
         position.nextOffset() <= other.getNextOffset(id)
             ? position
             : requireNonNull(other.positions.get(id)));
-    return new SourceOffsets(topicId, lowest, schemaFingerprints);
+    return new SourceOffsets(topicId, lowest, schemaFingerprints, appliedVersions);
   }
 
   public boolean hasZeroTopicId() {
@@ -127,7 +153,7 @@ public record SourceOffsets(
 
   /** Replaces {@link #ZERO_TOPIC_ID} with {@code assignedId}, and keeps any other id. */
   public SourceOffsets assignTopicId(String assignedId) {
-    return hasZeroTopicId() ? new SourceOffsets(assignedId, positions, schemaFingerprints) : this;
+    return hasZeroTopicId() ? new SourceOffsets(assignedId, positions, schemaFingerprints, appliedVersions) : this;
   }
 
   /**

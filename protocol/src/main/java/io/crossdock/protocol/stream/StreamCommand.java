@@ -85,7 +85,8 @@ public sealed interface StreamCommand {
       boolean isRewriting,
       @Nullable Long syncMillis,
       @Nullable Long tombstoneDeadlineMillis,
-      CpuShare cpuShare) {}
+      CpuShare cpuShare,
+      boolean isSink) {}
 
   /**
    * Ends the current interval of some deployments, at the same offsets if they share a reader. A

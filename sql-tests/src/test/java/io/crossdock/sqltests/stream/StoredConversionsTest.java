@@ -153,25 +153,59 @@ class StoredConversionsTest {
       textBlock =
           """
           element_at(rates, -1); element_at(rates, 1); element_at
+          element_at(rates, -length(code) * 2); element_at(rates, cardinality(rates)); element_at
+          INTERVAL '2 05:30' MINUTE TO SECOND; INTERVAL '05:30' MINUTE TO SECOND; MINUTE TO SECOND
+          to_timestamp(code, 'YYYY TZM'); to_timestamp(code, 'YYYY TZH:TZM'); TZM
           to_timestamp(max(rate::float8)); to_timestamp(max(rate)); to_timestamp
           to_timestamp(sum(rate::float8)); to_timestamp(sqrt(rate::float8)); to_timestamp
           """)
   void findsTheCallsThatVersion5ComputedDifferently(
       String items, String unaffectedItems, String expectedCause) {
-    assertThat(Version5Defects.findDefect(planItems(items), Stream.of()).orElse(""))
+    assertThat(findVersion5Defect(items).orElse(""))
         .contains(expectedCause);
-    assertThat(Version5Defects.findDefect(planItems(unaffectedItems), Stream.of())).isEmpty();
+    assertThat(findVersion5Defect(unaffectedItems)).isEmpty();
   }
 
   @Test
   void findsAJoinWordThatWasAnAlias() {
     StreamPlan plan = planItems("rate");
-    assertThat(Version5Defects.findDefect(plan, Stream.of("TABLE a", "FROM a Anti\n JOIN b")))
+    assertThat(Version5Defects.findDefect(plan, plan, Stream.of("TABLE a", "FROM a Anti\n JOIN b")))
         .isPresent();
-    assertThat(Version5Defects.findDefect(plan, Stream.of("FROM a asof LEFT JOIN b"))).isPresent();
+    assertThat(Version5Defects.findDefect(plan, plan, Stream.of("FROM a asof LEFT JOIN b"))).isPresent();
     assertThat(
             Version5Defects.findDefect(
-                plan, Stream.of("FROM a AS  anti JOIN semi JOIN c, anti JOIN d")))
+                plan, plan, Stream.of("FROM a AS  anti JOIN semi JOIN c, anti JOIN d")))
         .isEmpty();
+  }
+
+  /** The first query spells out the plan that 75268793 made of the second. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          k, k FROM (SELECT rate > 1 k FROM scans) s GROUP BY GROUPING SETS ((k), (k)); rate BETWEEN 1 AND 2, rate >= 1 AND rate <= 2 FROM scans GROUP BY GROUPING SETS ((1), (2)); true
+          k, n + k FROM (SELECT 1 k, length(code) n FROM scans) s GROUP BY GROUPING SETS ((k, n), (n)); 1, n + 1 FROM (SELECT length(code) n FROM scans) s GROUP BY GROUPING SETS ((1, n), (n)); true
+          1, code FROM scans GROUP BY ROLLUP (1, 2); 1, code FROM scans GROUP BY ROLLUP (1, 2); false
+          NULL::int FROM scans; element_at(ARRAY[7, 8], -1) FROM scans; true
+          8 FROM scans; element_at(ARRAY[7, 8], 2) FROM scans; false
+          generate_series(1, 0) FROM scans; generate_subscripts(ARRAY[rates], 2) FROM scans; true
+          generate_series(1, cardinality(ARRAY[rates])) FROM scans; generate_subscripts(ARRAY[rates], 1) FROM scans; true
+          generate_series(1, cardinality(rates)) FROM scans; generate_subscripts(rates, 1, true) FROM scans; true
+          generate_series(1, cardinality(rates)) FROM scans; generate_subscripts(rates, 1) FROM scans; false
+          """)
+  void comparesACorrectedConstructWithItsCurrentPlan(String stored, String query, boolean expected) {
+    assertThat(
+            Version5Defects.findDefect(
+                    planQuery("SELECT " + stored, SimulatedJob.VIEW),
+                    planQuery("SELECT " + query, SimulatedJob.VIEW),
+                    Stream.of(query))
+                .isPresent())
+        .isEqualTo(expected);
+  }
+
+  private static Optional<String> findVersion5Defect(String items) {
+    StreamPlan plan = planItems(items);
+    return Version5Defects.findDefect(plan, plan, Stream.of(items));
   }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.sql.conversion;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.AggregateSignature;
 import io.crossdock.plan.AggregateCall;
@@ -179,16 +181,23 @@ final class GroupingConverter {
     return keyIndex;
   }
 
-  private static List<Construct> listForms(RexNode key) {
-    List<Construct> forms = new ArrayList<>();
-    if (key instanceof RexCall call) {
-      if (AlgebraNodes.findConstruct(call) instanceof Construct.Form form
-          && DISTINCT_FORMS.contains(form)) {
-        forms.add(form);
-      }
-      call.getOperands().forEach(operand -> forms.addAll(listForms(operand)));
-    }
+  /** Has each function once, because BETWEEN stands for two copies of its operand. */
+  private static Multiset<Construct> listForms(RexNode key) {
+    Multiset<Construct> forms = HashMultiset.create();
+    collectForms(key, forms);
     return forms;
+  }
+
+  private static void collectForms(RexNode key, Multiset<Construct> forms) {
+    if (key instanceof RexCall call) {
+      Construct construct = AlgebraNodes.findConstruct(call);
+      if (construct instanceof Construct.Form form && DISTINCT_FORMS.contains(form)) {
+        forms.add(form);
+      } else if (construct instanceof Construct.Function) {
+        forms.setCount(construct, 1);
+      }
+      call.getOperands().forEach(operand -> collectForms(operand, forms));
+    }
   }
 
   private int getSelectOffset(int keyIndex) {

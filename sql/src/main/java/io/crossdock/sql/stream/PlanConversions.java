@@ -145,7 +145,7 @@ final class PlanConversions {
     return calls;
   }
 
-  private static Stream<PlanNode> listRoots(StreamStage stage) {
+  static Stream<PlanNode> listRoots(StreamStage stage) {
     PlanNode head =
         switch (stage.head()) {
           case StageHead.TableChanges changes -> changes.scan();

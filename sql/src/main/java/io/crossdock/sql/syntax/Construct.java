@@ -110,7 +110,8 @@ public sealed interface Construct {
   /**
    * One of several equal select items that are separate keys of grouping sets.
    *
-   * @param offset its index in the select list, minus that of the item that GROUP BY names first
+   * @param offset its index in the select list, minus that of the item that GROUP BY names first.
+   *     It exceeds every index if the items differ in their syntax
    */
   record SeparateKey(int offset) implements Construct {}
 

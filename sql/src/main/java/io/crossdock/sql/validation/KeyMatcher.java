@@ -1,5 +1,8 @@
 package io.crossdock.sql.validation;
 
+import org.apache.calcite.sql.SqlIdentifier;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
@@ -49,6 +52,16 @@ final class KeyMatcher {
     return removeConversion(left).equalsDeep(removeConversion(right), Litmus.IGNORE);
   }
 
+  /** Returns the qualified names of the columns that {@code expression} reads. */
+  static Set<String> listColumns(SqlNode expression) {
+    if (expression instanceof ConstructCall call) {
+      return call.getOperandList().stream()
+          .flatMap(operand -> listColumns(operand).stream())
+          .collect(Collectors.toSet());
+    }
+    return expression instanceof SqlIdentifier column ? Set.of(column.toString()) : Set.of();
+  }
+
   /** Returns the candidate that equals {@code expression}, or else the first that matches it. */
   static Optional<SqlNode> findMatch(SqlNode expression, List<SqlNode> candidates) {
     return candidates.stream()
@@ -63,7 +76,7 @@ final class KeyMatcher {
     return getOffset(item) == 0 ? unwrapCalls(item, Construct.SeparateKey.class) : item;
   }
 
-  private static int getOffset(SqlNode key) {
+  static int getOffset(SqlNode key) {
     return SyntaxNodes.findConstruct(key) instanceof Construct.SeparateKey(int offset) ? offset : 0;
   }
 

@@ -291,10 +291,11 @@ final class SelectResolver {
     if (outputIndex < 0) {
       int index =
           Iterables.indexOf(outputs, output -> KeyMatcher.isMatch(output.expression(), key));
-      if (index >= 0) {
-        keyOutputIndexes.add(index);
+      if (index < 0) {
+        return key;
       }
-      return key;
+      keyOutputIndexes.add(index);
+      return hasOtherSyntax(index) ? outputs.get(index).expression() : key;
     } else if (!keyOutputIndexes.add(outputIndex)) {
       return KeyMatcher.getOwnKey(key);
     }
@@ -307,10 +308,29 @@ final class SelectResolver {
             .findFirst()
             .orElseThrow();
     if (firstIndex == outputIndex) {
-      return key;
+      return canEqualEarlierKey(key, outputIndex)
+          ? markSeparateKey(outputIndex, MAX_COLUMN_COUNT + outputIndex)
+          : key;
+    } else if (!hasOtherSyntax(firstIndex)) {
+      markSeparateKey(firstIndex, 0);
     }
-    markSeparateKey(firstIndex, 0);
     return markSeparateKey(outputIndex, outputIndex - firstIndex);
+  }
+
+  /** Two spellings, such as BETWEEN and two comparisons, can convert to one expression. */
+  private boolean canEqualEarlierKey(SqlNode key, int outputIndex) {
+    Set<String> columns = KeyMatcher.listColumns(key);
+    return KeyMatcher.removeConversion(key) instanceof ConstructCall
+        && !columns.isEmpty()
+        && keyOutputIndexes.stream()
+            .anyMatch(index ->
+                index != outputIndex
+                    && KeyMatcher.listColumns(outputs.get(index).expression()).equals(columns));
+  }
+
+  /** Returns true if the output is a separate key because of {@link #canEqualEarlierKey}. */
+  private boolean hasOtherSyntax(int outputIndex) {
+    return KeyMatcher.getOffset(outputs.get(outputIndex).expression()) >= MAX_COLUMN_COUNT;
   }
 
   private SqlNode markSeparateKey(int outputIndex, int offset) {

@@ -463,7 +463,7 @@ public final class CheckpointCoordinator {
               progressed.task(), getNowMillis() + history.getCheckpointTimeout().toMillis());
       case StreamReport.Acknowledgement acknowledgement -> {
         if (deployment.recordAcknowledgement(acknowledgement, getNowMillis())) {
-          history.recordCpuTime(acknowledgement.cpuNanos());
+          history.recordCpuTime(acknowledgement);
           if (deployment.isAcknowledged()) {
             requestTimer();
           }

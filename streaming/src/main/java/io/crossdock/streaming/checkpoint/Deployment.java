@@ -222,7 +222,8 @@ record Deployment(
               Watermarks.findMillis(snapshot, StreamCatalog.buildSyncTimeKey(output.getId())),
               Watermarks.findMillis(
                   snapshot, StreamCatalog.buildTombstoneDeadlineKey(output.getId())),
-              requireNonNull(cpuShares.get(output.ownerName()))));
+              requireNonNull(cpuShares.get(output.ownerName())),
+              output.sinkName() != null));
     }
     return states;
   }

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.placement;
 
+import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.plan.stream.OutputSpec;
@@ -68,7 +69,7 @@ public final class JobHistory {
   private long nextResumeMillis = Long.MIN_VALUE;
   private long taskCount;
   private long restartedTaskCount;
-  private long cpuNanos;
+  private final Map<String, Long> cpuNanosByOutputId = new HashMap<>();
 
   public BrokenLinks getBrokenLinks() {
     return brokenLinks;
@@ -97,8 +98,13 @@ public final class JobHistory {
     restartedTaskCount += consecutiveFailureCount > 0 ? deployedTaskCount : 0;
   }
 
-  public synchronized void recordCpuTime(long nanos) {
-    cpuNanos += nanos;
+  public synchronized void recordCpuTime(StreamReport.Acknowledgement acknowledgement) {
+    switch (acknowledgement) {
+      case StreamReport.KeyGroupCheckpointed keyed ->
+          cpuNanosByOutputId.merge(keyed.task().outputId(), keyed.cpuNanos(), Long::sum);
+      case StreamReport.SourceCheckpointed source ->
+          source.outputs().forEach(output -> cpuNanosByOutputId.merge(output.outputId(), output.cpuNanos(), Long::sum));
+    }
   }
 
   public synchronized void recordCheckpoint(CheckpointSummary summary, CheckpointPhases phases) {
@@ -252,7 +258,8 @@ public final class JobHistory {
         : lastError;
   }
 
-  public synchronized JobCounters getCounters() {
+  /** The CPU time is that of the output, and the other counters are the job's. */
+  public synchronized JobCounters getCounters(String outputId) {
     return new JobCounters(
         taskCount,
         0,
@@ -261,7 +268,7 @@ public final class JobHistory {
         0,
         0,
         0,
-        TimeUnit.NANOSECONDS.toMillis(cpuNanos),
+        TimeUnit.NANOSECONDS.toMillis(cpuNanosByOutputId.getOrDefault(outputId, 0L)),
         false);
   }
 }

@@ -1,5 +1,10 @@
 package io.crossdock.worker.stream;
 
+import java.util.Map;
+import java.util.Optional;
+import io.crossdock.vector.QueryException;
+import io.crossdock.connectors.kafka.RecordChunk;
+import io.crossdock.connectors.kafka.AppliedVersions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -71,6 +76,10 @@ final class EventPipeline implements AutoCloseable {
   private final WatermarkTracker watermarks;
   private final TombstoneTracker tombstones;
   private final PipelineGroup stages;
+
+  /** Null if the output has no state, and its rows are not those of a view. */
+  private final @Nullable AppliedVersions appliedVersions;
+
   private final List<Scan> scans = new ArrayList<>();
 
   // These give the output's current time, which does not depend on this worker's wall clock.
@@ -117,6 +126,18 @@ final class EventPipeline implements AutoCloseable {
                     new JobGraph.Node(output, stage), deployment.getDeploy().workerIndex())));
       }
     }
+    appliedVersions =
+        output.isSink() && spec.plan().readsOnlyEvents()
+            ? null
+            : new AppliedVersions(
+                source,
+                getColumnNames(),
+                requireNonNull(output.offsets().get(sourceId)).appliedVersions());
+  }
+
+  /** See {@link AppliedVersions#checkChunk}. */
+  Optional<QueryException> checkSchemaVersions(RecordChunk chunk) {
+    return appliedVersions == null ? Optional.empty() : appliedVersions.checkChunk(chunk);
   }
 
   String getOutputId() {
@@ -138,7 +159,7 @@ final class EventPipeline implements AutoCloseable {
   }
 
   SourceOffsets getOffsets() {
-    return offsets.getOffsets().convertToVersion(clusterVersion);
+    return offsets.getOffsets().withAppliedVersions(appliedVersions == null ? Map.of() : appliedVersions.getVersions()).convertToVersion(clusterVersion);
   }
 
   LogPosition getPosition(int partitionId) {

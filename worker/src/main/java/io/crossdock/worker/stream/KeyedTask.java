@@ -89,7 +89,7 @@ final class KeyedTask extends StreamTask {
     outputIds = List.of(id.outputId());
     senderInputs = deployment.getGraph().getSenderInputs(node);
     viewWriter =
-        new ViewWriter(deployment, node.getSpec(), () -> requireNonNull(pipeline).getErrors());
+        new ViewWriter(deployment, node, () -> requireNonNull(pipeline).getErrors());
     pipelines = new PipelineGroup(deployment, this::setActiveOutputIds);
     progress = new ProgressReporter(deployment, id);
   }

@@ -1,5 +1,8 @@
 package io.crossdock.worker.stream;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -20,7 +23,42 @@ final class LookupErrors {
   private static final Pattern DETAIL = Pattern.compile("(?s):.*");
   private static final Pattern NUMBERS = Pattern.compile("\\S*\\d(?:.*\\d)?\\S*");
 
-  private LookupErrors() {}
+  /** Finds the first value of a looked-up column in a payload; null if the head has none. */
+  private final @Nullable Pattern payloadValue;
+
+  private final boolean canTransformQuoteLookup;
+
+  LookupErrors(StreamPlan plan, StreamStage stage) {
+    LookupColumns columns = new LookupColumns(plan, stage);
+    String names =
+        columns.listHeadColumns().stream()
+            .map(column -> Pattern.quote(column.name()))
+            .collect(Collectors.joining("|"));
+    payloadValue = names.isEmpty() ? null : Pattern.compile("(?s)((?:^|, )(?:" + names + ")=).*");
+    PlanNode leaf = StreamPlan.findLeaf(stage.transform());
+    canTransformQuoteLookup =
+        stage.transform().findNodes(PlanNode.class).stream()
+            .filter(node -> !node.equals(leaf))
+            .flatMap(LookupErrors::listExpressions)
+            .anyMatch(expression ->
+                Expressions.containsMatch(
+                    expression, part -> columns.readsLookup(part) && canFailItself(part)));
+  }
+
+  /** {@code reason} is that of an expression of the stage's transform. */
+  String redactTransformReason(String reason) {
+    return canTransformQuoteLookup ? removeValues(reason) : reason;
+  }
+
+  /** {@code reason} is that of the stage's keyed function. */
+  String redactFunctionReason(String reason) {
+    return payloadValue == null ? reason : removeValues(reason);
+  }
+
+  /** Truncates a payload such as {@code id=7, name=x} at its first looked-up value. */
+  String redactPayload(String payload) {
+    return payloadValue == null ? payload : payloadValue.matcher(payload).replaceFirst("$1...");
+  }
 
   /** Returns {@code reason} without its quoted text, its numbers, and what follows a colon. */
   static String removeValues(String reason) {
@@ -28,41 +66,6 @@ final class LookupErrors {
         DETAIL.matcher(QUOTED_TEXT.matcher(reason).replaceFirst("...")).replaceFirst("");
     String text = NUMBERS.matcher(summary).replaceAll("...");
     return text.equals(reason) ? reason : text + " (the value can be from a looked-up table)";
-  }
-
-  /**
-   * Returns whether an expression of {@code transform} can fail on a value of a looked-up table.
-   */
-  static boolean canQuoteLookup(PlanNode transform) {
-    PlanNode input = StreamPlan.findLeaf(transform);
-    if (transform.findNodes(PlanNode.TableScan.class).stream().allMatch(input::equals)) {
-      return false;
-    }
-    Set<Column> inputColumns = new HashSet<>(input.getOutputColumns());
-    collectDerivedColumns(transform, inputColumns);
-    return transform.findNodes(PlanNode.class).stream()
-        .filter(node -> !node.equals(input))
-        .flatMap(LookupErrors::listExpressions)
-        .anyMatch(expression ->
-            Expressions.containsMatch(
-                expression,
-                part ->
-                    !inputColumns.containsAll(Expressions.findColumns(part))
-                        && canFailItself(part)));
-  }
-
-  /** Adds the columns that are computed only from {@code columns}. */
-  private static void collectDerivedColumns(PlanNode node, Set<Column> columns) {
-    node.getInputs().forEach(input -> collectDerivedColumns(input, columns));
-    if (node instanceof PlanNode.Project project) {
-      project.assignments().stream()
-          .filter(
-              assignment -> columns.containsAll(Expressions.findColumns(assignment.expression())))
-          .forEach(assignment -> columns.add(assignment.column()));
-    } else if (node instanceof PlanNode.Unnest unnest
-        && unnest.arrays().stream().map(Expressions::findColumns).allMatch(columns::containsAll)) {
-      columns.addAll(unnest.elementColumns());
-    }
   }
 
   private static Stream<Expression> listExpressions(PlanNode node) {

@@ -73,6 +73,9 @@ final class SharedReader implements AutoCloseable {
   private final CompletableFuture<?> startFuture;
   private boolean isCancelled;
 
+  /** Those of the latest chunk, by output id. */
+  private final Map<String, QueryException> schemaErrors = new LinkedHashMap<>();
+
   /** A bounded reader returns only the records that the topic has now. */
   SharedReader(LocalDeployment deployment, List<EventPipeline> pipelines, boolean isBounded) {
     this.isBounded = isBounded;
@@ -224,6 +227,10 @@ final class SharedReader implements AutoCloseable {
     if (chunk == null) {
       return List.of();
     }
+    schemaErrors.clear();
+    for (EventPipeline pipeline : pipelines) {
+      pipeline.checkSchemaVersions(chunk).ifPresent(error -> schemaErrors.put(pipeline.getOutputId(), error));
+    }
     memory.forceResize(
         reader.estimateFetchedBytes() + CHUNK_COPY_COUNT * chunk.getPayloads().getRetainedBytes());
     // A group's decoder can shorten the chunk that the groups before it have decoded.
@@ -238,7 +245,7 @@ final class SharedReader implements AutoCloseable {
 
   /** Returns, by output id, the errors of the outputs that the latest {@code chunk} stops. */
   SequencedMap<String, QueryException> findFatalErrors(RecordChunk chunk) {
-    SequencedMap<String, QueryException> errors = new LinkedHashMap<>();
+    SequencedMap<String, QueryException> errors = new LinkedHashMap<>(schemaErrors);
     for (DecodingGroup group : groups) {
       for (EventPipeline pipeline : group.pipelines()) {
         group

@@ -408,6 +408,8 @@ final class SourceTask extends StreamTask {
     member.addAction(() -> {
       long barrierNanos = System.nanoTime();
       long cpuNanos = takeCpuNanos();
+      Subscription.divideCpuTime(cpuNanos, members);
+      StreamReport.OutputProgress measuredProgress = progress.withCpuNanos(member.takeCpuNanos());
       long intervalEventCount = eventCount;
       eventCount = 0;
       long intervalRecordMillis = recordMillis;
@@ -430,7 +432,7 @@ final class SourceTask extends StreamTask {
                       member.getDeployment().getId(),
                       trigger.barrier().checkpointId(),
                       member.getDeployment().getDeploy().workerIndex(),
-                      List.of(progress),
+                      List.of(measuredProgress),
                       appends,
                       reachability,
                       intervalRecordMillis,

@@ -74,7 +74,7 @@ final class StagePipeline implements AutoCloseable {
   private final boolean canExpire;
   private final boolean hasOriginColumn;
   private final boolean readsCheckpointId;
-  private final boolean canQuoteLookup;
+  private final LookupErrors lookupErrors;
   private final TaskContext context;
   private final JoinTables joinTables;
   private final IsolatingPipeline operators;
@@ -94,7 +94,7 @@ final class StagePipeline implements AutoCloseable {
     outputIndexes = IntStream.range(0, stage.transform().getOutputColumns().size()).toArray();
     isWeighted = stage.hasWeightedHead();
     readsCheckpointId = stage.readsCheckpointId();
-    canQuoteLookup = LookupErrors.canQuoteLookup(stage.transform());
+    lookupErrors = new LookupErrors(spec.plan(), stage);
     appendsRows = spec.plan().isFinal(stage) && !spec.maintainsTable(stage);
     context = deployment.createContext(WorkloadClass.STREAM, spec.plan().context());
     for (JobGraph.Edge edge : deployment.getGraph().getEdges(node)) {
@@ -303,14 +303,8 @@ final class StagePipeline implements AutoCloseable {
   }
 
   private String describeRow(RowBatch rows, int row) {
-    return IntStream.range(0, inputColumns.size() - (isWeighted ? 1 : 0))
-        .mapToObj(i ->
-            inputColumns.get(i).name()
-                + "="
-                + (rows.getColumn(i).isNull(row)
-                    ? "NULL"
-                    : ValueText.format(rows.getColumn(i), row, ZoneOffset.UTC)))
-        .collect(Collectors.joining(", "));
+    List<Column> columns = inputColumns.subList(0, inputColumns.size() - (isWeighted ? 1 : 0));
+    return lookupErrors.redactPayload(StreamOperators.describeRow(columns, rows.columns(), row));
   }
 
   /** Routes the outcomes of the rows of one input batch. */
@@ -357,7 +351,7 @@ final class StagePipeline implements AutoCloseable {
 
     @Override
     public void onError(int inputRow, String reason) {
-      errorHandler.onError(inputRow, canQuoteLookup ? LookupErrors.removeValues(reason) : reason);
+      errorHandler.onError(inputRow, lookupErrors.redactTransformReason(reason));
     }
 
     /** One event can have rows in several windows, of which retention has deleted only some. */

@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -57,6 +58,8 @@ final class Subscription implements AutoCloseable {
   private long checkpointId;
   private boolean needsBoundedReader;
   private boolean hasFailed;
+  private long stepNanos;
+  private long cpuNanos;
   private long debtNanos;
   private long debtUpdateNanos = System.nanoTime();
   private long separationEndNanos = System.nanoTime();
@@ -164,6 +167,7 @@ final class Subscription implements AutoCloseable {
   /** Runs one step and returns null, or returns a future that does not fail, to wait for. */
   @Nullable CompletableFuture<?> runStep() {
     updateDebt(blocker != null);
+    long startNanos = debtUpdateNanos;
     try {
       if (blocker != null && blocker.isCompletedExceptionally()) {
         var _ = blocker.join();
@@ -177,7 +181,23 @@ final class Subscription implements AutoCloseable {
       reportFailure(activeOutputIds, failure);
     }
     updateDebt(true);
+    stepNanos += debtUpdateNanos - startNanos;
     return blocker == null ? null : blocker.handle((_, _) -> true);
+  }
+
+  /** Divides the CPU time of a shared task by the time that the steps of each member have taken. */
+  static void divideCpuTime(long taskCpuNanos, Collection<Subscription> members) {
+    double totalNanos = members.stream().mapToLong(member -> member.stepNanos + 1).sum();
+    for (Subscription member : members) {
+      member.cpuNanos += (long) ((member.stepNanos + 1) / totalNanos * (double) taskCpuNanos);
+      member.stepNanos = 0;
+    }
+  }
+
+  long takeCpuNanos() {
+    long nanos = cpuNanos;
+    cpuNanos = 0;
+    return nanos;
   }
 
   /** Rethrows an exhausted heap, which no output can handle by itself. */

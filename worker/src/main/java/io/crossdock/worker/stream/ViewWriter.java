@@ -41,15 +41,16 @@ final class ViewWriter implements ViewSink {
   private final LocalDeployment deployment;
   private final OutputSpec spec;
   private final Supplier<ErrorAppender> errors;
+  private final LookupErrors lookupErrors;
   private final Map<Commit, FileChanges> changesByCommit = new HashMap<>();
   private long firstUnreportedId;
 
   private record Commit(Table table, long checkpointId) {}
 
-  ViewWriter(LocalDeployment deployment, OutputSpec spec, Supplier<ErrorAppender> errors) {
+  ViewWriter(LocalDeployment deployment, JobGraph.Node node, Supplier<ErrorAppender> errors) {
     this.errors = errors;
-
-    this.spec = spec;
+    spec = node.getSpec();
+    lookupErrors = new LookupErrors(spec.plan(), node.stage());
     worker = deployment.getWorker();
     this.deployment = deployment;
     firstUnreportedId = deployment.getDeploy().interval().checkpointId();
@@ -85,12 +86,12 @@ final class ViewWriter implements ViewSink {
 
   @Override
   public List<ScalarValue> buildErrorRow(String keys, String reason) {
-    return ErrorAppender.buildGroupRow(spec, keys, reason);
+    return ErrorAppender.buildGroupRow(spec, lookupErrors.redactPayload(keys), lookupErrors.redactFunctionReason(reason));
   }
 
   @Override
   public void addRowError(String payload, String reason, long weight) {
-    errors.get().addRowError(payload, reason, weight);
+    errors.get().addRowError(lookupErrors.redactPayload(payload), lookupErrors.redactFunctionReason(reason), weight);
   }
 
   @Override
