@@ -24,7 +24,8 @@ final class HeaderDetector {
    * header.
    */
   private static final Pattern NULL_MARKER =
-      Pattern.compile("(?i)#.*[!?]|[<(\\[]?(?:#?n[/.]?[adt]\\.?|k\\. ?a\\.?|\\\\n|null|none|nil|na[nt]|unknown|undefined|missing|blank|empty|tb[ad])[>)\\]]?");
+      Pattern.compile(
+          "(?i)#.*[!?]|[<(\\[]?(?:#?n[/.]?[adt]\\.?|k\\. ?a\\.?|\\\\n|null|none|nil|na[nt]|unknown|undefined|missing|blank|empty|tb[ad])[>)\\]]?");
 
   private static final Pattern BOOLEAN_WORD =
       Pattern.compile("(?i)[tfyn]|yes|no|on|off|ja|nein|wahr|falsch|oui|non|vrai|faux|s[ií]");

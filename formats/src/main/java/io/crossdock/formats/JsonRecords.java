@@ -177,7 +177,8 @@ public final class JsonRecords {
     }
     input.selectRange(0, input.getFileSize());
     JsonRecords wholeFile = new JsonRecords(input, columns);
-    while (!(wholeFile.hasAllColumns() && wholeFile.nestedKeys.hasAllFields()) && wholeFile.readObject() != null) {
+    while (!(wholeFile.hasAllColumns() && wholeFile.nestedKeys.hasAllFields())
+        && wholeFile.readObject() != null) {
       // Reading an object records its keys.
     }
     wholeFile.checkColumnKeys();

@@ -74,7 +74,8 @@ class CsvInferenceTest {
 
   @Test
   void nameAboveTypedColumnIsHeader() throws IOException {
-    for (String header : List.of("hub,gates", "Ort,Größe", "都市,数量", "NA,_count", ",Q1", "hub,FY2024", "hub,pm25")) {
+    for (String header :
+        List.of("hub,gates", "Ort,Größe", "都市,数量", "NA,_count", ",Q1", "hub,FY2024", "hub,pm25")) {
       for (String value : List.of("4", "0.5", "007", "2026-03-15")) {
         assertThat(readRows(header + "\nKiel," + value)).containsExactly("Kiel|" + value);
       }
@@ -93,7 +94,10 @@ class CsvInferenceTest {
           .hasMessageContaining(HEADER_ERROR);
     }
     assertThat(readRows(columns, "hub,key\nUlm," + uuid)).containsExactly("Ulm|" + uuid);
-    assertThatThrownBy(() -> readRows(List.of(columns.getLast(), HUB_COLUMNS.getLast()), "%1$s,pending\n%1$s,5\n".formatted(uuid)))
+    assertThatThrownBy(() ->
+            readRows(
+                List.of(columns.getLast(), HUB_COLUMNS.getLast()),
+                "%1$s,pending\n%1$s,5\n".formatted(uuid)))
         .hasMessageContaining(HEADER_ERROR);
   }
 

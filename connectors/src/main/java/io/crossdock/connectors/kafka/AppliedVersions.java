@@ -53,8 +53,8 @@ public final class AppliedVersions {
   }
 
   /**
-   * Records the versions of {@code chunk}'s reader, and returns the error of an output whose earlier
-   * events have other values now. Must precede the decoding of {@code chunk}.
+   * Records the versions of {@code chunk}'s reader, and returns the error of an output whose
+   * earlier events have other values now. Must precede the decoding of {@code chunk}.
    */
   public Optional<QueryException> checkChunk(RecordChunk chunk) {
     SchemaRegistry registry = chunk.getRegistry();

@@ -1,24 +1,22 @@
 package io.crossdock.connectors.schema;
 
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.function.BiPredicate;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.ArrayList;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Table;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.HashMap;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.avro.JsonProperties;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
@@ -140,7 +138,8 @@ final class AvroEvolution {
             Stream.of(field.name()),
             field.aliases().stream(),
             knownFields.keySet().stream()
-                .filter(name -> name.equalsIgnoreCase(field.name()) && record.getField(name) == null))
+                .filter(
+                    name -> name.equalsIgnoreCase(field.name()) && record.getField(name) == null))
         .flatMap(Function.identity())
         .map(knownFields::get)
         .filter(Objects::nonNull)
@@ -152,7 +151,8 @@ final class AvroEvolution {
       Schema root, Schema record, BiPredicate<Schema, Schema> matcher) {
     return listRecords(root).stream()
         .filter(candidate -> matcher.test(record, candidate))
-        .max(Comparator.comparing(candidate -> candidate.getFullName().equals(record.getFullName())))
+        .max(
+            Comparator.comparing(candidate -> candidate.getFullName().equals(record.getFullName())))
         .orElse(null);
   }
 
@@ -168,7 +168,8 @@ final class AvroEvolution {
     GenericData data = new GenericData();
     try {
       new GenericDatumWriter<>(field.schema(), data)
-          .write(data.getDefaultValue(field), EncoderFactory.get().directBinaryEncoder(bytes, null));
+          .write(
+              data.getDefaultValue(field), EncoderFactory.get().directBinaryEncoder(bytes, null));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

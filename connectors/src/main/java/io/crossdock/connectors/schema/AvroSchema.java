@@ -1,13 +1,12 @@
 package io.crossdock.connectors.schema;
 
-import java.util.Optional;
-import io.crossdock.connectors.schema.AvroEvolution.FieldName;
-import com.google.common.collect.Lists;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import io.crossdock.connectors.schema.AvroEvolution.FieldName;
 import io.crossdock.vector.text.JsonScanner;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,8 +15,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -226,7 +225,12 @@ final class AvroSchema implements MessageSchema {
         if (selection == null) {
           readValue(field.schema(), null, depth);
         } else {
-          readField(field.schema(), selectNames(evolution.listNames(schema, field), selection), selection, depth, fields);
+          readField(
+              field.schema(),
+              selectNames(evolution.listNames(schema, field), selection),
+              selection,
+              depth,
+              fields);
         }
       }
       if (selection != null) {

@@ -1,7 +1,5 @@
 package io.crossdock.connectors.schema;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashBasedTable;
@@ -15,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -153,5 +153,4 @@ final class AvroSubjects {
         .findFirst()
         .orElse(topic + "-value");
   }
-
 }

@@ -1,8 +1,8 @@
 package io.crossdock.connectors.schema;
 
-import java.util.Collection;
 import io.crossdock.connectors.json.FieldNames;
 import io.crossdock.vector.DataType;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,5 @@
 package io.crossdock.connectors.schema;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.time.Duration;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import io.crossdock.kafka.RegistryClient;
 import io.crossdock.kafka.RegistryClient.Response;
@@ -18,20 +10,20 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -86,11 +78,13 @@ public final class SchemaRegistry {
   }
 
   /**
-   * Returns a selected field that a message of {@code schemaId} lacked while {@code version} was the
-   * last applied one, and that it has now.
+   * Returns a selected field that a message of {@code schemaId} lacked while {@code version} was
+   * the last applied one, and that it has now.
    */
   public Optional<String> findLaterField(int schemaId, int version, FieldSelection selection) {
-    return avroSubjects.findSchema(schemaId).flatMap(schema -> schema.findLaterField(version, selection));
+    return avroSubjects
+        .findSchema(schemaId)
+        .flatMap(schema -> schema.findLaterField(version, selection));
   }
 
   /**
@@ -237,7 +231,8 @@ public final class SchemaRegistry {
   }
 
   /** Returns false if the registry has no such schema. */
-  private synchronized boolean tryLoadSchema(String topicId, int schemaId) throws InterruptedException {
+  private synchronized boolean tryLoadSchema(String topicId, int schemaId)
+      throws InterruptedException {
     try {
       if (schemasById.isEmpty()
           && !storedFingerprints.isEmpty()
@@ -298,5 +293,4 @@ public final class SchemaRegistry {
       default -> throw new IOException("its type %s is not supported".formatted(type));
     };
   }
-
 }

@@ -40,8 +40,7 @@ final class SchemaTexts {
   }
 
   /** Adds the text of {@code schema} after those of its references. */
-  private void addText(String name, JsonNode schema)
-      throws IOException, InterruptedException {
+  private void addText(String name, JsonNode schema) throws IOException, InterruptedException {
     if (!schema.path("schema").isString()) {
       throw new IOException("the response for %s has no schema".formatted(name));
     }

@@ -1,6 +1,5 @@
 package io.crossdock.faulttests.stream;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -12,11 +11,11 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -54,7 +53,14 @@ final class MockSchemaRegistry implements AutoCloseable {
                 text.replace('\'', '"'),
                 "references",
                 Stream.of(references)
-                    .map(name -> Map.of("name", name, "subject", name, "version", versionCounts.getOrDefault(name, 1)))
+                    .map(name ->
+                        Map.of(
+                            "name",
+                            name,
+                            "subject",
+                            name,
+                            "version",
+                            versionCounts.getOrDefault(name, 1)))
                     .toList()));
     if (!type.equals("AVRO")) {
       body.put("schemaType", type);

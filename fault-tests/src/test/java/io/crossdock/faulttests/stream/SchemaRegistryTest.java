@@ -362,7 +362,8 @@ class SchemaRegistryTest {
     MirroredSource source =
         createSource("renamed", "weight INT, a INT, c INT, unit TEXT", "format = 'avro'");
     String schema = "{'type': 'record', 'name': 'E', 'fields': [%s]}";
-    String first = schema.formatted("{'name': 'Weight', 'type': 'int'}, {'name': 'a', 'type': 'int'}");
+    String first =
+        schema.formatted("{'name': 'Weight', 'type': 'int'}, {'name': 'a', 'type': 'int'}");
     String laterFields =
         """
         {'name': 'weight', 'type': 'int', 'default': 0}, {'name': 'unit', 'type': 'string', 'default': '%s'},

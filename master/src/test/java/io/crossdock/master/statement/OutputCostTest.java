@@ -1,11 +1,11 @@
 package io.crossdock.master.statement;
 
 import static io.crossdock.master.InProcessCluster.runSql;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.crossdock.metadata.Polling.waitUntil;
-import io.crossdock.master.StubKafkaBroker;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,7 +26,9 @@ class OutputCostTest {
           "CREATE SOURCE events (id bigint) WITH (%s, checkpoint_interval = '100 milliseconds')"
               .formatted(broker.formatSourceOptions()));
       runSql(session, "CREATE MATERIALIZED VIEW cheap AS TABLE events");
-      runSql(session, "CREATE MATERIALIZED VIEW costly AS SELECT md5(repeat(id::text, 500000)) FROM events");
+      runSql(
+          session,
+          "CREATE MATERIALIZED VIEW costly AS SELECT md5(repeat(id::text, 500000)) FROM events");
       waitUntil(() -> {
         broker.appendEvents(1);
         return runSql(
@@ -34,7 +36,9 @@ class OutputCostTest {
                 "SELECT a.cpu_ms > b.cpu_ms FROM system.jobs a, system.jobs b WHERE a.name = 'costly' AND b.name = 'cheap'")
             .equals(List.of("t"));
       });
-      assertThat(runSql(session, "SELECT count(DISTINCT job_id) FROM system.jobs WHERE kind = 'stream'"))
+      assertThat(
+              runSql(
+                  session, "SELECT count(DISTINCT job_id) FROM system.jobs WHERE kind = 'stream'"))
           .containsExactly("1");
     }
   }

@@ -1,11 +1,11 @@
 package io.crossdock.plan.stream;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param positions by partition id; an absent partition starts at offset 0
  * @param schemaFingerprints of the registry's schemas that the output has read, by id; detects
  *     another registry. It keeps only the highest ids, and is empty before cluster version 5
- * @param appliedVersions by the id of an Avro schema, the last version of its subject whose defaults
- *     and names all of its events have had. It keeps only the highest ids
+ * @param appliedVersions by the id of an Avro schema, the last version of its subject whose
+ *     defaults and names all of its events have had. It keeps only the highest ids
  */
 public record SourceOffsets(
     @Nullable String topicId,
@@ -153,7 +153,9 @@ public record SourceOffsets(
 
   /** Replaces {@link #ZERO_TOPIC_ID} with {@code assignedId}, and keeps any other id. */
   public SourceOffsets assignTopicId(String assignedId) {
-    return hasZeroTopicId() ? new SourceOffsets(assignedId, positions, schemaFingerprints, appliedVersions) : this;
+    return hasZeroTopicId()
+        ? new SourceOffsets(assignedId, positions, schemaFingerprints, appliedVersions)
+        : this;
   }
 
   /**

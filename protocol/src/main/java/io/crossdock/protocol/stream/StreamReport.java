@@ -121,14 +121,39 @@ public sealed interface StreamReport {
       @Nullable Long tombstoneDeadlineMillis,
       @Nullable Integer partitionCount,
       long cpuNanos) {
-    public OutputProgress(String outputId, String sourceId, SourceOffsets offsets, long watermarkMicros,
-        @Nullable Long highestEventMicros, @Nullable Long syncMillis, @Nullable Long tombstoneDeadlineMillis, @Nullable Integer partitionCount) {
-      this(outputId, sourceId, offsets, watermarkMicros, highestEventMicros, syncMillis, tombstoneDeadlineMillis, partitionCount, 0);
+    public OutputProgress(
+        String outputId,
+        String sourceId,
+        SourceOffsets offsets,
+        long watermarkMicros,
+        @Nullable Long highestEventMicros,
+        @Nullable Long syncMillis,
+        @Nullable Long tombstoneDeadlineMillis,
+        @Nullable Integer partitionCount) {
+      this(
+          outputId,
+          sourceId,
+          offsets,
+          watermarkMicros,
+          highestEventMicros,
+          syncMillis,
+          tombstoneDeadlineMillis,
+          partitionCount,
+          0);
     }
 
     /** {@code nanos} is the output's part of the CPU time of its source task. */
     public OutputProgress withCpuNanos(long nanos) {
-      return new OutputProgress(outputId, sourceId, offsets, watermarkMicros, highestEventMicros, syncMillis, tombstoneDeadlineMillis, partitionCount, nanos);
+      return new OutputProgress(
+          outputId,
+          sourceId,
+          offsets,
+          watermarkMicros,
+          highestEventMicros,
+          syncMillis,
+          tombstoneDeadlineMillis,
+          partitionCount,
+          nanos);
     }
   }
 

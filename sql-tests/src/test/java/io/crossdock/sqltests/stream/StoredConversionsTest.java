@@ -161,8 +161,7 @@ class StoredConversionsTest {
           """)
   void findsTheCallsThatVersion5ComputedDifferently(
       String items, String unaffectedItems, String expectedCause) {
-    assertThat(findVersion5Defect(items).orElse(""))
-        .contains(expectedCause);
+    assertThat(findVersion5Defect(items).orElse("")).contains(expectedCause);
     assertThat(findVersion5Defect(unaffectedItems)).isEmpty();
   }
 
@@ -171,7 +170,8 @@ class StoredConversionsTest {
     StreamPlan plan = planItems("rate");
     assertThat(Version5Defects.findDefect(plan, plan, Stream.of("TABLE a", "FROM a Anti\n JOIN b")))
         .isPresent();
-    assertThat(Version5Defects.findDefect(plan, plan, Stream.of("FROM a asof LEFT JOIN b"))).isPresent();
+    assertThat(Version5Defects.findDefect(plan, plan, Stream.of("FROM a asof LEFT JOIN b")))
+        .isPresent();
     assertThat(
             Version5Defects.findDefect(
                 plan, plan, Stream.of("FROM a AS  anti JOIN semi JOIN c, anti JOIN d")))
@@ -194,7 +194,8 @@ class StoredConversionsTest {
           generate_series(1, cardinality(rates)) FROM scans; generate_subscripts(rates, 1, true) FROM scans; true
           generate_series(1, cardinality(rates)) FROM scans; generate_subscripts(rates, 1) FROM scans; false
           """)
-  void comparesACorrectedConstructWithItsCurrentPlan(String stored, String query, boolean expected) {
+  void comparesACorrectedConstructWithItsCurrentPlan(
+      String stored, String query, boolean expected) {
     assertThat(
             Version5Defects.findDefect(
                     planQuery("SELECT " + stored, SimulatedJob.VIEW),

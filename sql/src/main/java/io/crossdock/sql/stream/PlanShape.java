@@ -63,7 +63,9 @@ final class PlanShape {
   Multiset<Set<String>> listScannedColumns() {
     return listNodes(PlanNode.TableScan.class)
         .map(scan ->
-            scan.columns().stream().map(column -> column.source().name()).collect(Collectors.toSet()))
+            scan.columns().stream()
+                .map(column -> column.source().name())
+                .collect(Collectors.toSet()))
         .collect(ImmutableMultiset.toImmutableMultiset());
   }
 

@@ -1,11 +1,7 @@
 package io.crossdock.sql.stream;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.regex.MatchResult;
-import java.util.Set;
-import io.crossdock.execution.function.array.ArrayDimensions;
 import com.google.common.collect.Multisets;
+import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.stream.StreamPlan;
@@ -14,8 +10,12 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the plans of 75268793 and earlier whose results have been corrected since. */
 public final class Version5Defects {
@@ -34,7 +34,8 @@ public final class Version5Defects {
   private static final Pattern TO_TIMESTAMP = Pattern.compile("(?i)\\bto_timestamp\\b");
   private static final Pattern ZONE_MINUTES_ALONE = Pattern.compile("(?is)^(?!.*TZH).*TZM");
   private static final Pattern ELEMENT_AT = Pattern.compile("(?i)\\belement_at\\b");
-  private static final Pattern GENERATE_SUBSCRIPTS = Pattern.compile("(?i)\\bgenerate_subscripts\\b");
+  private static final Pattern GENERATE_SUBSCRIPTS =
+      Pattern.compile("(?i)\\bgenerate_subscripts\\b");
   private static final Pattern GROUPING_SETS =
       Pattern.compile("(?i)\\b(?:grouping\\s+sets|rollup|cube)\\b");
 
@@ -102,13 +103,18 @@ public final class Version5Defects {
       return Optional.of("has a constant element_at that is NULL for a negative index");
     } else if (NESTED_LATERAL.matcher(sql).find()
         && !storedShape.listScannedColumns().equals(currentShape.listScannedColumns())) {
-      return Optional.of("reads an enclosing query's column in LATERAL within a parenthesized join");
+      return Optional.of(
+          "reads an enclosing query's column in LATERAL within a parenthesized join");
     }
     return Optional.empty();
   }
 
   private static boolean hasLiteral(String sql, Pattern pattern) {
-    return STRING_LITERAL.matcher(sql).results().map(MatchResult::group).anyMatch(pattern.asPredicate());
+    return STRING_LITERAL
+        .matcher(sql)
+        .results()
+        .map(MatchResult::group)
+        .anyMatch(pattern.asPredicate());
   }
 
   /** The earlier definition was right for the cardinality of one dimension, without a step. */

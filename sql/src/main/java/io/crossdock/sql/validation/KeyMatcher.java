@@ -1,15 +1,15 @@
 package io.crossdock.sql.validation;
 
-import org.apache.calcite.sql.SqlIdentifier;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.util.Litmus;
 

@@ -1,10 +1,10 @@
 package io.crossdock.streaming.placement;
 
-import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.protocol.stream.KeyGroupId;
+import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -103,7 +103,10 @@ public final class JobHistory {
       case StreamReport.KeyGroupCheckpointed keyed ->
           cpuNanosByOutputId.merge(keyed.task().outputId(), keyed.cpuNanos(), Long::sum);
       case StreamReport.SourceCheckpointed source ->
-          source.outputs().forEach(output -> cpuNanosByOutputId.merge(output.outputId(), output.cpuNanos(), Long::sum));
+          source
+              .outputs()
+              .forEach(output ->
+                  cpuNanosByOutputId.merge(output.outputId(), output.cpuNanos(), Long::sum));
     }
   }
 

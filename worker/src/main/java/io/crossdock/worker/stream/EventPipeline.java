@@ -1,17 +1,14 @@
 package io.crossdock.worker.stream;
 
-import java.util.Map;
-import java.util.Optional;
-import io.crossdock.vector.QueryException;
-import io.crossdock.connectors.kafka.RecordChunk;
-import io.crossdock.connectors.kafka.AppliedVersions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.connectors.kafka.AppliedVersions;
 import io.crossdock.connectors.kafka.ConfirmedEnds;
 import io.crossdock.connectors.kafka.LogPosition;
+import io.crossdock.connectors.kafka.RecordChunk;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.SourceDefinition;
@@ -25,11 +22,14 @@ import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -159,7 +159,10 @@ final class EventPipeline implements AutoCloseable {
   }
 
   SourceOffsets getOffsets() {
-    return offsets.getOffsets().withAppliedVersions(appliedVersions == null ? Map.of() : appliedVersions.getVersions()).convertToVersion(clusterVersion);
+    return offsets
+        .getOffsets()
+        .withAppliedVersions(appliedVersions == null ? Map.of() : appliedVersions.getVersions())
+        .convertToVersion(clusterVersion);
   }
 
   LogPosition getPosition(int partitionId) {

@@ -88,8 +88,7 @@ final class KeyedTask extends StreamTask {
     id = node.getKeyGroupId(keyGroup);
     outputIds = List.of(id.outputId());
     senderInputs = deployment.getGraph().getSenderInputs(node);
-    viewWriter =
-        new ViewWriter(deployment, node, () -> requireNonNull(pipeline).getErrors());
+    viewWriter = new ViewWriter(deployment, node, () -> requireNonNull(pipeline).getErrors());
     pipelines = new PipelineGroup(deployment, this::setActiveOutputIds);
     progress = new ProgressReporter(deployment, id);
   }

@@ -1,18 +1,16 @@
 package io.crossdock.worker.stream;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.StreamPlan;
-import java.util.HashSet;
-import java.util.Set;
+import io.crossdock.plan.stream.StreamStage;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the values of looked-up tables out of an error table, where no erasure of those tables

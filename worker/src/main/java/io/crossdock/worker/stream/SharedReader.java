@@ -229,7 +229,9 @@ final class SharedReader implements AutoCloseable {
     }
     schemaErrors.clear();
     for (EventPipeline pipeline : pipelines) {
-      pipeline.checkSchemaVersions(chunk).ifPresent(error -> schemaErrors.put(pipeline.getOutputId(), error));
+      pipeline
+          .checkSchemaVersions(chunk)
+          .ifPresent(error -> schemaErrors.put(pipeline.getOutputId(), error));
     }
     memory.forceResize(
         reader.estimateFetchedBytes() + CHUNK_COPY_COUNT * chunk.getPayloads().getRetainedBytes());

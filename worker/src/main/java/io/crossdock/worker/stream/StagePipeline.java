@@ -33,16 +33,13 @@ import io.crossdock.vector.RowSelector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
-import io.crossdock.vector.text.ValueText;
 import io.crossdock.worker.context.TaskContext;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

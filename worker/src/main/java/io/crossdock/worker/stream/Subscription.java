@@ -1,6 +1,5 @@
 package io.crossdock.worker.stream;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -13,6 +12,7 @@ import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -86,12 +86,16 @@ final class ViewWriter implements ViewSink {
 
   @Override
   public List<ScalarValue> buildErrorRow(String keys, String reason) {
-    return ErrorAppender.buildGroupRow(spec, lookupErrors.redactPayload(keys), lookupErrors.redactFunctionReason(reason));
+    return ErrorAppender.buildGroupRow(
+        spec, lookupErrors.redactPayload(keys), lookupErrors.redactFunctionReason(reason));
   }
 
   @Override
   public void addRowError(String payload, String reason, long weight) {
-    errors.get().addRowError(lookupErrors.redactPayload(payload), lookupErrors.redactFunctionReason(reason), weight);
+    errors
+        .get()
+        .addRowError(
+            lookupErrors.redactPayload(payload), lookupErrors.redactFunctionReason(reason), weight);
   }
 
   @Override
