@@ -47,6 +47,8 @@ public final class Version5Defects {
   private Version5Defects() {}
 
   /**
+   * Returns why {@code stored} can give wrong rows.
+   *
    * @param current today's plan of the same query; null if that is invalid now
    * @param sqlTexts the queries from which {@code stored} was planned
    */
