@@ -201,6 +201,26 @@ final class ShuffleAvoidanceTest {
     assertThat(plan).startsWith(isShuffled ? "Stage 1" : "Stage 0");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void shufflesFewRowsInsteadOfReadingKeyRangesFromOtherMachines(int hostCount, boolean hasRanges) {
+    FixedAdvisor advisor = new FixedAdvisor(32, 0);
+    String plan =
+        FreightSchema.explainQuery(
+            """
+            SELECT hub_id, max(dwell_time) FROM (
+              SELECT hub_id, event_time - lag(event_time) OVER (PARTITION BY shipment_id, hub_id ORDER BY event_id) AS dwell_time
+              FROM shipment_events JOIN hubs USING (hub_id)
+              WHERE country = 'DE' AND event_type IN ('arrived_hub', 'departed_hub')) AS dwells
+            GROUP BY 1
+            """,
+            new FreightSchema(8, Map.of()),
+            createSettings(2, hostCount),
+            advisor);
+    assertThat(plan.contains("key ranges of shipment_id")).as(plan).isEqualTo(hasRanges);
+    assertThat(advisor.demands()).isEmpty();
+  }
+
   /** Plans with 12.5 million events per worker. */
   private static String explainOnCluster(String query, int workerCount) {
     return FreightSchema.explainQuery(

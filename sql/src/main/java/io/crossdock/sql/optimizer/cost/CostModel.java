@@ -256,7 +256,7 @@ public final class CostModel {
   }
 
   /** Returns the cost of sending each row to one worker, which may be on the same machine. */
-  private double getNetworkCost(InputSize input) {
+  public double getNetworkCost(InputSize input) {
     return input.rowCount()
         * input.rowBytes()
         * NETWORK_BYTE_COST

@@ -67,7 +67,8 @@ final class RangePlanner {
   }
 
   /**
-   * Returns ranges that cost less than {@code shuffleCost} in repeated reads, or null.
+   * Returns ranges whose repeated reads and reads from peers cost less than {@code shuffleCost}, or
+   * null.
    *
    * @param stateBytes the memory that the tasks need together
    */
@@ -75,6 +76,7 @@ final class RangePlanner {
       List<ScanKey> scanKeys, double shuffleCost, double stateBytes) {
     List<List<KeyBounds>> filesByScan = new ArrayList<>();
     Map<Integer, Column> keys = new HashMap<>();
+    double peerReadCost = 0;
     for (ScanKey scanKey : scanKeys) {
       List<KeyBounds> bounds =
           boundsByKey.computeIfAbsent(
@@ -83,6 +85,13 @@ final class RangePlanner {
         return null;
       }
       filesByScan.add(bounds);
+      // A file's row groups are spread over all workers, so a range's task holds few of its own.
+      peerReadCost +=
+          costModel.getNetworkCost(
+              new CostModel.InputSize(
+                  countRows(bounds),
+                  CardinalityEstimator.getRowBytes(
+                      scanKey.scan().columns().stream().map(PlanNode.ScanColumn::column).toList())));
       keys.put(scanKey.scan().scanId(), scanKey.key());
     }
     List<KeyBounds> files = filesByScan.stream().flatMap(List::stream).toList();
@@ -101,7 +110,7 @@ final class RangePlanner {
               .mapToDouble(scanFiles -> estimateRepeatedRows(scanFiles, ranges))
               .sum();
       boolean isAcceptable =
-          costModel.getScanCost(repeatedRowCount) < shuffleCost
+          peerReadCost + costModel.getScanCost(repeatedRowCount) < shuffleCost
               && readCounts.getMax() <= MAX_IMBALANCE * readCounts.getSum() / rangeCount;
       if (waveCount <= minWaveCount
           || (isAcceptable && repeatedRowCount < PREFERRED_REPEATED_FRACTION * rowCount)) {
