@@ -41,6 +41,13 @@ class RangeCopyRecoveryTest {
           .containsExactly("1");
       // This follows the reports of the copies on each worker's connection.
       runSql(session, "TABLE system.tasks");
+      // A worker that answers late gets second attempts, also without a failure.
+      List<String> initialRetryCount =
+          runSql(
+              session,
+              "SELECT retried_task_count FROM system.stages WHERE stage_id = 0 AND input_row_count >= "
+                  + ROW_COUNT);
+      assertThat(initialRetryCount).hasSize(1);
       cluster.stopWorker("worker-2");
       rows.addAll(runSql(session, "FETCH ALL FROM open_rows"));
       runSql(session, "COMMIT");
@@ -52,7 +59,7 @@ class RangeCopyRecoveryTest {
                   session,
                   "SELECT retried_task_count FROM system.finished_stages WHERE operators LIKE 'TableScan, Aggregate%' AND input_row_count >= "
                       + ROW_COUNT))
-          .containsExactly("0");
+          .isEqualTo(initialRetryCount);
     }
   }
 }

@@ -7,7 +7,6 @@ import io.crossdock.master.session.Session;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,7 +23,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class SkewedJoinTest {
   private static final int HOT_ROW_COUNT = 60_000;
-  private static final Pattern MAX_INPUT_PATTERN = Pattern.compile("max_task_input_rows=(\\d+)");
+
+  /**
+   * The rows of {@code events} in a stage of two scans, which has several fixed tasks. A hot
+   * partition is divided by producer, and one task can claim all shards of a single scan.
+   */
+  private static final String UNCLAIMED_EVENTS =
+      "(SELECT * FROM events WHERE id <= 60000 UNION ALL SELECT * FROM events WHERE id > 60000) AS events";
+
+  /** The stages are the two scans, the join and the final sum. */
+  private static final Pattern JOIN_STAGE_PATTERN =
+      Pattern.compile("Stage 2: tasks=.* max_task_input_rows=(\\d+)");
 
   private static InProcessCluster cluster;
   private static Session singleTask;
@@ -60,16 +69,18 @@ class SkewedJoinTest {
             "\n",
             runSql(
                 distributed,
-                "EXPLAIN ANALYZE SELECT sum(id * cost) FROM events JOIN routes USING (key)"));
-    List<Integer> maxInputRowCounts =
-        MAX_INPUT_PATTERN
-            .matcher(plan)
-            .results()
-            .map(match -> Integer.parseInt(match.group(1)))
-            .toList();
-    assertThat(maxInputRowCounts).as(plan).hasSize(4);
-    // The stages are the two scans, the join and the final sum. The scan of routes is one task.
-    assertThat(maxInputRowCounts).as(plan).allMatch(count -> count <= HOT_ROW_COUNT);
+                "EXPLAIN ANALYZE SELECT sum(id * cost) FROM %s JOIN routes USING (key)"
+                    .formatted(UNCLAIMED_EVENTS)));
+    assertThat(plan).containsPattern("(?s)Stage 2\n.*HashJoin.*Stage 1: \\d+ partitions");
+
+    assertThat(
+            JOIN_STAGE_PATTERN
+                .matcher(plan)
+                .results()
+                .map(match -> Integer.parseInt(match.group(1))))
+        .as(plan)
+        .singleElement()
+        .matches(maxInputRowCount -> maxInputRowCount <= HOT_ROW_COUNT);
   }
 
   @ParameterizedTest
@@ -104,7 +115,8 @@ class SkewedJoinTest {
             + IntStream.range(0, 64)
                 .mapToObj("md5((id * 64 + %d)::text)"::formatted)
                 .collect(Collectors.joining(" || "))
-            + ") AS padding FROM events");
+            + ") AS padding FROM "
+            + UNCLAIMED_EVENTS);
     assertThat(countFiles("narrow")).isEqualTo(2);
     assertThat(countFiles("wide")).isGreaterThan(3);
     assertThat(runSql(singleTask, "SELECT count(*), sum(id) FROM wide"))

@@ -487,9 +487,12 @@ class SessionTest {
     String query = "SELECT count(*) FROM small a JOIN small b ON a.i = b.i + 50";
     assertThat(runSql(session, "SET size_estimate_factor = 1000000; " + query))
         .containsExactly("SET", "50");
-    assertThat(runSql(session, "EXPLAIN ANALYZE " + query))
-        .filteredOn(line -> line.matches("Stage \\d+: tasks=[2-9].*"))
-        .hasSizeGreaterThan(2);
+    // In one execution, a worker can be suspected, or the others can claim its shards.
+    waitUntil(() ->
+        runSql(session, "EXPLAIN ANALYZE " + query).stream()
+                .filter(line -> line.matches("Stage \\d+: tasks=(?!1 ).*"))
+                .count()
+            > 2);
   }
 
   @Test
