@@ -1,16 +1,14 @@
 package io.crossdock.scheduler.admission;
 
-import io.crossdock.protocol.ClassUsage;
+import com.google.common.primitives.Longs;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.membership.WorkerRegistry.WorkerStatus;
 import io.crossdock.storage.IoClass;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -19,20 +17,17 @@ import java.util.stream.Collectors;
  * @param diskBytes the space of the exchange stores that jobs may fill
  * @param usedDiskBytes the part of it that they have filled, by the workers' last heartbeats
  */
-public record ClusterBudget(
-    long coreCount, long memoryBytes, long uncachedBytes, long diskBytes, long usedDiskBytes) {
+public record ClusterBudget(long coreCount, long memoryBytes, long diskBytes, long usedDiskBytes) {
   private static final int MEMORY_DIVISOR = 2;
 
   /** A core holds the state of one morsel of a query at a time, not that of its whole share. */
   private static final long MAX_MEMORY_BYTES_PER_CORE = 192 << 20;
 
-  /** About a second of a worker's network bandwidth, which keeps the blob store busy. */
-  private static final long UNCACHED_BYTES_PER_CORE = 32 << 20;
-
-  private static final int MAX_LOADED_FACTOR = 64;
-
-  /** A query does not wait for one that reads this many times as much from the blob store. */
-  private static final int LONG_READ_FACTOR = 4;
+  /**
+   * A query does not wait for the memory of one that scans this many times as many rows. That one
+   * gets little CPU time beside shorter queries, and would delay them until its end.
+   */
+  private static final int LONG_QUERY_FACTOR = 3;
 
   /** The estimates are rough, and a single query leaves resources idle between its stages. */
   private static final int MIN_RUNNING_COUNT = 2;
@@ -47,13 +42,13 @@ public record ClusterBudget(
     long coreCount = 0;
     double diskBytes = 0;
     long usedDiskBytes = 0;
-    List<ClassUsage> usages = new ArrayList<>();
+
     for (WorkerStatus status : workers.stream().filter(WorkerStatus::isLive).toList()) {
       memoryBytes += status.worker().memoryBytes();
       coreCount += status.worker().coreCount();
       Heartbeat heartbeat = status.heartbeat();
       if (heartbeat != null) {
-        usages.add(heartbeat.usage());
+
         // Background replicas do not count, because a worker evicts them for a job's output.
         Map<IoClass, Long> usage = heartbeat.usage().diskBytes();
         diskBytes +=
@@ -65,34 +60,16 @@ public record ClusterBudget(
     return new ClusterBudget(
         coreCount,
         memoryBytes / MEMORY_DIVISOR,
-        coreCount * UNCACHED_BYTES_PER_CORE * estimateLoadedFactor(usages),
         (long) (diskBytes * USABLE_DISK_FRACTION),
         usedDiskBytes);
-  }
-
-  /**
-   * Returns by how much the estimates of uncached data are too high. They count every file that no
-   * query has read, although a write leaves its files in the shard stores until those evict.
-   */
-  static long estimateLoadedFactor(List<ClassUsage> usages) {
-    ToLongFunction<String> sumCounter =
-        name -> usages.stream().mapToLong(usage -> usage.counters().getOrDefault(name, 0L)).sum();
-    // A fetched byte is written to both replicas.
-    long fetchedBytes = 2 * sumCounter.applyAsLong("disk_cache_fetched_bytes");
-    return sumCounter.applyAsLong("disk_cache_evicted_bytes") > 0
-        ? 1
-        : Math.clamp(
-            sumCounter.applyAsLong("disk_cache_written_bytes") / Math.max(1, fetchedBytes),
-            1,
-            MAX_LOADED_FACTOR);
   }
 
   /**
    * Where other resource groups have filled the budget, a group may still use an equal part of it.
    * The excess costs only time, and those groups start no job until it has ended.
    */
-  boolean fitsMemoryAndBandwidth(JobDemand demand, List<JobDemand> running) {
-    if (fitsLimits(demand, running)) {
+  boolean fitsMemory(JobDemand demand, List<JobDemand> running) {
+    if (fitsMemoryLimit(demand, running)) {
       return true;
     }
     Map<String, List<JobDemand>> demandsByGroup =
@@ -102,26 +79,11 @@ public record ClusterBudget(
     List<JobDemand> groupDemands =
         demandsByGroup.computeIfAbsent(demand.groupName(), _ -> List.of());
     return demandsByGroup.size() > 1
-        && fitsLimits(
+        && fitsMemoryLimit(
             demand,
             Collections.nCopies(demandsByGroup.size(), groupDemands).stream()
                 .flatMap(List::stream)
                 .toList());
-  }
-
-  private boolean fitsLimits(JobDemand demand, List<JobDemand> running) {
-    return fitsLimit(
-            demand,
-            running,
-            job -> Math.min(job.memoryBytes(), coreCount * MAX_MEMORY_BYTES_PER_CORE),
-            memoryBytes)
-        && fitsLimit(
-            demand,
-            running.stream()
-                .filter(other -> other.uncachedBytes() / LONG_READ_FACTOR <= demand.uncachedBytes())
-                .toList(),
-            JobDemand::uncachedBytes,
-            uncachedBytes);
   }
 
   /**
@@ -129,20 +91,22 @@ public record ClusterBudget(
    * small one. A query also fits if no query of at least half its demand runs, so small queries
    * never starve a large one.
    */
-  private static boolean fitsLimit(
-      JobDemand demand,
-      List<JobDemand> running,
-      ToLongFunction<JobDemand> resource,
-      long limitBytes) {
-    long neededBytes = Math.min(resource.applyAsLong(demand), limitBytes / MIN_RUNNING_COUNT);
+  private boolean fitsMemoryLimit(JobDemand demand, List<JobDemand> running) {
+    long neededBytes =
+        Longs.min(
+            demand.memoryBytes(),
+            coreCount * MAX_MEMORY_BYTES_PER_CORE,
+            memoryBytes / MIN_RUNNING_COUNT);
     long usedBytes = 0;
     long largestBytes = 0;
     for (JobDemand other : running) {
-      long byteCount = Math.min(resource.applyAsLong(other), neededBytes);
-      usedBytes += byteCount;
-      largestBytes = Math.max(largestBytes, byteCount);
+      if (other.scannedRowCount() / LONG_QUERY_FACTOR <= demand.scannedRowCount()) {
+        long byteCount = Math.min(other.memoryBytes(), neededBytes);
+        usedBytes += byteCount;
+        largestBytes = Math.max(largestBytes, byteCount);
+      }
     }
-    return usedBytes + neededBytes <= limitBytes || largestBytes < neededBytes / 2;
+    return usedBytes + neededBytes <= memoryBytes || largestBytes < neededBytes / 2;
   }
 
   /** An estimate can be far too high, so no job counts with more than half of the space. */
@@ -178,7 +142,7 @@ public record ClusterBudget(
 
   /** Returns whether {@code demand} will fit on disk when the running queries have ended. */
   boolean fitsDiskAfterQueries(JobDemand demand, List<JobDemand> running) {
-    return new ClusterBudget(coreCount, memoryBytes, uncachedBytes, diskBytes, 0)
+    return new ClusterBudget(coreCount, memoryBytes, diskBytes, 0)
         .fitsDisk(demand, running.stream().filter(JobDemand::isBatch).toList());
   }
 }

@@ -14,20 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delays the large jobs of this master while they and the running jobs of all masters exceed the
- * {@link ClusterBudget}, so that they finish in turn instead of filling the disks, all spilling or
- * all waiting for the blob store. Thread-safe.
+ * {@link ClusterBudget}, so that they finish in turn instead of filling the disks or all spilling.
+ * Thread-safe.
  */
 public final class DemandQueue {
   /**
-   * After this time only a query's disk space counts. A shortage of the other resources costs only
-   * time, and two long queries must not block all others of their size for hours.
+   * After this time only a query's disk space counts. A shortage of memory costs only time, and two
+   * long queries must not block all others of their size for hours.
    */
   private static final Duration MAX_EXCLUSIVE_DURATION = Duration.ofMinutes(2);
 
   /**
-   * A query does not wait for the memory or bandwidth of its group's jobs that arrived this much
-   * later. Another master reuses a freed share before this one hears of it, and could do so for
-   * ever.
+   * A query does not wait for the memory of its group's jobs that arrived this much later. Another
+   * master reuses a freed share before this one hears of it, and could do so for ever.
    */
   private static final Duration MAX_OVERTAKING_DURATION = Duration.ofSeconds(2);
 
@@ -52,10 +51,9 @@ public final class DemandQueue {
     public @Nullable String getQueueReason() {
       return admission.isDone()
           ? null
-          : "the job needs about %d MB of memory, %d MB of uncached data and %d MB of disk space, and other large jobs are running"
+          : "the job needs about %d MB of memory and %d MB of disk space, and other large jobs are running"
               .formatted(
                   demand.memoryBytes() >> 20,
-                  demand.uncachedBytes() >> 20,
                   Math.min(demand.diskBytes(), budget.diskBytes()) >> 20);
     }
 
@@ -83,7 +81,7 @@ public final class DemandQueue {
   private final LongSupplier clock;
   private final Set<Permit> running = new HashSet<>();
   private final Set<Permit> queued = new LinkedHashSet<>();
-  private volatile ClusterBudget budget = new ClusterBudget(0, 0, 0, 0, 0);
+  private volatile ClusterBudget budget = new ClusterBudget(0, 0, 0, 0);
   private List<JobDemand> peerDemands = List.of();
 
   /** Admits every job until the first {@link #updateClusterState}. */
@@ -91,9 +89,7 @@ public final class DemandQueue {
     this.clock = clock;
   }
 
-  /**
-   * Enqueues a job. A batch job waits only for disk space, because it yields the other resources.
-   */
+  /** Enqueues a job. A batch job waits only for disk space, because it yields its memory. */
   public synchronized Permit requestPermit(String userName, JobDemand demand) {
     Permit permit = new Permit(userName, demand.isBatch() ? demand.withOnlyDisk() : demand);
     queued.add(permit);
@@ -144,8 +140,7 @@ public final class DemandQueue {
       boolean fitsDisk =
           isDiskAwaited ? budget.countDiskBytes(demand) == 0 : budget.fitsDisk(demand, demands);
       isDiskAwaited |= !fitsDisk && budget.fitsDiskAfterQueries(demand, demands);
-      boolean fits =
-          fitsDisk && budget.fitsMemoryAndBandwidth(demand, excludeLaterJobs(permit, demands));
+      boolean fits = fitsDisk && budget.fitsMemory(demand, excludeLaterJobs(permit, demands));
       if (fits && (selected == null || countRunning(permit) < countRunning(selected))) {
         selected = permit;
       }

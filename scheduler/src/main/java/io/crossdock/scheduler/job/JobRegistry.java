@@ -303,7 +303,7 @@ public final class JobRegistry {
         LOGGER.info(
             "Job {} of user {} succeeded after {} ms", jobId, userName, summary.elapsedMs());
       } else if (plan != null) {
-        demandEstimator.recordScans(plan);
+
         recentQueries.addQuery(plan, summary.counters().cpuMs());
       }
       synchronized (history) {
@@ -336,7 +336,7 @@ public final class JobRegistry {
   }
 
   private final AdmissionController admission;
-  private final DemandEstimator demandEstimator = new DemandEstimator();
+
   private final DemandQueue demandQueue;
   private final QueryScheduler scheduler;
   private final RecentQueries recentQueries;
@@ -442,8 +442,7 @@ public final class JobRegistry {
       JobPlan plan, WorkloadClass workloadClass, String userName) {
     return demandQueue.requestPermit(
         userName,
-        demandEstimator
-            .estimateDemand(plan, workloadClass)
+        DemandEstimator.estimateDemand(plan, workloadClass)
             .withGroupName(admission.resolveGroup(userName).name()));
   }
 

@@ -6,7 +6,7 @@ import io.crossdock.vector.WorkloadClass;
 /**
  * What a job is estimated to need of the whole cluster.
  *
- * @param uncachedBytes the bytes to read from the blob store
+ * @param scannedRowCount a measure of the time that the job will run
  * @param diskBytes the shuffle output
  * @param groupName the job's resource group
  * @param ageNanos the time since a running job was submitted
@@ -14,21 +14,21 @@ import io.crossdock.vector.WorkloadClass;
 public record JobDemand(
     WorkloadClass workloadClass,
     long memoryBytes,
-    long uncachedBytes,
+    long scannedRowCount,
     long diskBytes,
     String groupName,
     long ageNanos) {
   public JobDemand(
-      WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes) {
-    this(workloadClass, memoryBytes, uncachedBytes, diskBytes, CpuShare.DEFAULT.groupName(), 0);
+      WorkloadClass workloadClass, long memoryBytes, long scannedRowCount, long diskBytes) {
+    this(workloadClass, memoryBytes, scannedRowCount, diskBytes, CpuShare.DEFAULT.groupName(), 0);
   }
 
   public JobDemand withGroupName(String name) {
-    return new JobDemand(workloadClass, memoryBytes, uncachedBytes, diskBytes, name, ageNanos);
+    return new JobDemand(workloadClass, memoryBytes, scannedRowCount, diskBytes, name, ageNanos);
   }
 
   public JobDemand withAgeNanos(long nanos) {
-    return new JobDemand(workloadClass, memoryBytes, uncachedBytes, diskBytes, groupName, nanos);
+    return new JobDemand(workloadClass, memoryBytes, scannedRowCount, diskBytes, groupName, nanos);
   }
 
   public boolean isBatch() {

@@ -21,31 +21,24 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DemandEstimatorTest {
-  private static final String REMOTE_PATH = "s3://bucket/file";
-
-  private final DemandEstimator estimator = new DemandEstimator();
-
   @Test
-  void countsTheRemoteColumnsThatNoQueryHasRead() {
-    assertThat(estimator.estimateDemand(createPlan(REMOTE_PATH, 3, 1), WorkloadClass.INTERACTIVE))
-        .isEqualTo(new JobDemand(WorkloadClass.INTERACTIVE, 0, 6000, 10_000));
-    estimator.recordScans(createPlan(REMOTE_PATH, 2, 1));
-    assertThat(estimator.estimateDemand(createPlan(REMOTE_PATH, 3, 1), WorkloadClass.INTERACTIVE))
-        .isEqualTo(new JobDemand(WorkloadClass.INTERACTIVE, 0, 2000, 10_000));
+  void expectsNoMemoryForAScanWithoutAShuffle() {
+    assertThat(DemandEstimator.estimateDemand(createPlan(1), WorkloadClass.INTERACTIVE))
+        .isEqualTo(new JobDemand(WorkloadClass.INTERACTIVE, 0, 1000, 10_000));
   }
 
   @Test
   void boundsTheMemoryOfShuffledValuesByTheOptimizersEstimate() {
-    assertThat(
-            estimator.estimateDemand(createPlan("/tables/file", 3, 16), WorkloadClass.INTERACTIVE))
-        .isEqualTo(new JobDemand(WorkloadClass.INTERACTIVE, 20_000, 0, 10_000));
+    assertThat(DemandEstimator.estimateDemand(createPlan(16), WorkloadClass.INTERACTIVE))
+        .isEqualTo(new JobDemand(WorkloadClass.INTERACTIVE, 20_000, 1000, 10_000));
   }
 
-  /** Returns a scan of the first columns of a file with 1,000 rows. */
-  private static JobPlan createPlan(String path, int columnCount, int partitionCount) {
+  /** Returns a scan of three columns of a file with 1,000 rows. */
+  private static JobPlan createPlan(int partitionCount) {
+    String path = "/tables/file";
     IdAllocator ids = new IdAllocator();
     List<PlanNode.ScanColumn> columns =
-        IntStream.rangeClosed(1, columnCount)
+        IntStream.rangeClosed(1, 3)
             .mapToObj(id ->
                 new PlanNode.ScanColumn(
                     ids.createColumn("c" + id, DataType.BIGINT),

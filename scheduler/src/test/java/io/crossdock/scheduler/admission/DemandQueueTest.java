@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DemandQueueTest {
-  private static final ClusterBudget BUDGET = new ClusterBudget(1, 1000, 1000, 1000, 0);
+  private static final ClusterBudget BUDGET = new ClusterBudget(1, 1000, 1000, 0);
 
   private long nowNanos;
   private final DemandQueue queue = new DemandQueue(() -> nowNanos);
@@ -23,16 +23,16 @@ class DemandQueueTest {
   }
 
   @Test
-  void runsLargeQueriesInTurnAndDelaysNoSmallOrCachedOne() {
-    List<Permit> uncached = submitJobs("ann", createQuery(0, 5000, 0), 4);
-    assertThat(countAdmitted(uncached)).isEqualTo(2);
-    assertThat(countAdmitted(submitJobs("ann", createQuery(1, 1, 0), 20))).isEqualTo(20);
-    assertThat(countAdmitted(submitJobs("ann", createQuery(300, 0, 0), 5))).isEqualTo(3);
+  void runsLargeQueriesInTurnAndDelaysNoSmallOne() {
+    List<Permit> large = submitJobs("ann", createQuery(5000, 0, 0), 4);
+    assertThat(countAdmitted(large)).isEqualTo(2);
+    List<Permit> small = submitJobs("ann", createQuery(1, 0, 0), 20);
+    assertThat(countAdmitted(small)).isEqualTo(20);
 
-    uncached.get(0).close();
-    uncached.get(1).close();
-    assertThat(uncached.get(2).getAdmission()).isDone();
-    assertThat(uncached.get(3).getAdmission()).isNotDone();
+    large.get(0).close();
+    large.get(1).close();
+    assertThat(large.get(2).getAdmission()).isDone();
+    assertThat(large.get(3).getAdmission()).isNotDone();
   }
 
   @Test
@@ -46,9 +46,10 @@ class DemandQueueTest {
   }
 
   @Test
-  void admitsUncachedQueriesBesideMuchLargerOnes() {
-    submitJobs("ann", createQuery(0, 20_000, 0), 2);
-    assertThat(countAdmitted(submitJobs("ann", createQuery(0, 600, 0), 5))).isEqualTo(2);
+  void admitsQueriesBesideMuchLongerOnesThatFillTheBudget() {
+    assertThat(countAdmitted(submitJobs("ann", createQuery(900, 90_000, 0), 3))).isEqualTo(2);
+    assertThat(countAdmitted(submitJobs("ann", createQuery(900, 30_000, 0), 3))).isZero();
+    assertThat(countAdmitted(submitJobs("ann", createQuery(900, 21_000, 0), 3))).isEqualTo(2);
   }
 
   @Test
@@ -105,7 +106,7 @@ class DemandQueueTest {
     assertThat(permit.getQueueReason()).contains("disk space");
 
     List<JobDemand> underestimated = List.of(createQuery(0, 0, 50));
-    queue.updateClusterState(new ClusterBudget(1, 1000, 1000, 1000, 700), underestimated);
+    queue.updateClusterState(new ClusterBudget(1, 1000, 1000, 700), underestimated);
     assertThat(permit.getAdmission()).isNotDone();
 
     queue.updateClusterState(BUDGET, underestimated);
@@ -129,8 +130,8 @@ class DemandQueueTest {
     assertThat(countAdmitted(List.of(batchJob, later))).isEqualTo(2);
   }
 
-  private static JobDemand createQuery(long memoryBytes, long uncachedBytes, long diskBytes) {
-    return new JobDemand(WorkloadClass.INTERACTIVE, memoryBytes, uncachedBytes, diskBytes);
+  private static JobDemand createQuery(long memoryBytes, long scannedRowCount, long diskBytes) {
+    return new JobDemand(WorkloadClass.INTERACTIVE, memoryBytes, scannedRowCount, diskBytes);
   }
 
   private static JobDemand createBatchJob(long diskBytes) {
