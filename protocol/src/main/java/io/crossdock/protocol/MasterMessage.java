@@ -99,6 +99,12 @@ public sealed interface MasterMessage {
   /** Starts attempts. The worker queues those that exceed its task slots for their class. */
   record StartTasks(List<TaskAssignment> tasks) implements MasterMessage {}
 
+  /**
+   * Replaces the estimate of the CPU time that the job still needs on each core, by which the
+   * worker orders its jobs. A worker that does not have the job ignores it.
+   */
+  record SetRemainingWork(String jobId, long nanosPerCore) implements MasterMessage {}
+
   /** Answers a {@link WorkerMessage.ClaimShards}. */
   record GrantShards(AttemptId attempt, ShardGrant grant) implements MasterMessage {}
 

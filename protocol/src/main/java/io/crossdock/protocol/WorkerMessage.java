@@ -42,8 +42,11 @@ public sealed interface WorkerMessage {
     }
   }
 
-  /** Asks for a {@link MasterMessage.GrantShards}, before the attempt runs out of input. */
-  record ClaimShards(AttemptId attempt) implements WorkerMessage {}
+  /**
+   * Asks for a {@link MasterMessage.GrantShards}, before the attempt runs out of input. It has used
+   * {@code cpuNanos} so far.
+   */
+  record ClaimShards(AttemptId attempt, long cpuNanos) implements WorkerMessage {}
 
   /** Answers a {@link MasterMessage.Probe}. */
   record ProbeReply() implements WorkerMessage {}

@@ -48,8 +48,8 @@ final class DeployedStage {
     commits = new StageCommits(deployment, reportSender::accept);
   }
 
-  void sendClaim(AttemptId attempt) {
-    reportSender.accept(new WorkerMessage.ClaimShards(attempt));
+  void sendClaim(AttemptId attempt, long cpuNanos) {
+    reportSender.accept(new WorkerMessage.ClaimShards(attempt, cpuNanos));
   }
 
   StageCommits getCommits() {

@@ -39,14 +39,17 @@ final class SharedTaskState implements AutoCloseable {
       DeployedStage stage,
       TaskAssignment assignment,
       TaskContext context,
-      int maxDriverCount) {
+      int maxDriverCount,
+      Runnable claimSender) {
     this.worker = worker;
     this.stage = stage;
     StageCommits commits = stage.getCommits();
     message = commits.getDeployment();
     this.assignment = assignment;
     this.context = context;
-    morsels = new TaskMorsels(worker.connectors(), stage, message, assignment, maxDriverCount);
+    morsels =
+        new TaskMorsels(
+            worker.connectors(), stage, message, assignment, maxDriverCount, claimSender);
     inputs =
         new ShuffleInputs(worker.segmentStore().getClient(), commits, assignment, morsels, context);
     drivers = morsels.createDriverGroup();

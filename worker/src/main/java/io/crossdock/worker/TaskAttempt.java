@@ -99,7 +99,14 @@ final class TaskAttempt {
   private synchronized SharedTaskState openState() {
     SharedTaskState opened = state;
     if (opened == null) {
-      opened = new SharedTaskState(worker, stage, assignment, context, drivers.size());
+      opened =
+          new SharedTaskState(
+              worker,
+              stage,
+              assignment,
+              context,
+              drivers.size(),
+              () -> stage.sendClaim(getId(), getMetrics().cpuNanos()));
       state = opened;
     }
     return opened;

@@ -68,7 +68,8 @@ final class TaskMorsels {
       DeployedStage stage,
       StartStage message,
       TaskAssignment assignment,
-      int maxDriverCount) {
+      int maxDriverCount,
+      Runnable claimSender) {
     PlanNode root = stage.root;
     ShardGrant grant = assignment.firstGrant();
     PlanNode.TableScan dividedScan =
@@ -78,7 +79,7 @@ final class TaskMorsels {
                 .filter(scan -> !scan.isReplicated())
                 .findAny()
                 .orElse(null);
-    Runnable claimSender = () -> stage.sendClaim(assignment.attempt());
+
     claimedSplits =
         grant == null || dividedScan == null
             ? null

@@ -326,6 +326,8 @@ public final class WorkerServer implements AutoCloseable {
       case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
       case MasterMessage.GrantShards(AttemptId attempt, ShardGrant grant) ->
           tasks.addGrant(attempt, grant);
+      case MasterMessage.SetRemainingWork work ->
+          context.cpuScheduler().setRemainingWork(work.jobId(), work.nanosPerCore());
       case MasterMessage.UpdateSplitCache update -> tasks.updateSplitCache(update, master);
       case MasterMessage.AttachSplits splits -> tasks.attachSplits(splits, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);

@@ -163,6 +163,17 @@ public final class CpuScheduler implements AutoCloseable {
         () -> jobs.computeIfAbsent(jobId, _ -> new RunQueue.Job(workloadClass)).share = share);
   }
 
+  /** See {@link RunQueue#setRemainingWork}. Ignores a job that has no CPU account. */
+  public void setRemainingWork(Object jobId, long nanosPerCore) {
+    callLocked(() -> {
+      RunQueue.Job job = jobs.get(jobId);
+      if (job != null) {
+        runQueue.setRemainingWork(job, nanosPerCore);
+      }
+      return true;
+    });
+  }
+
   /** Discards the CPU account of a job that has ended. Its tasks are unaffected. */
   public void releaseJob(Object jobId) {
     callLocked(() -> jobs.remove(jobId) != null);

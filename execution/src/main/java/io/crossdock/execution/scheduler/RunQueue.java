@@ -16,15 +16,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The scheduling policy. Classes run in priority order, except that a class earns credit at its
  * minimum share and spends it to run ahead of the others. Within a class, the job with the least
- * attained CPU time runs. Not thread-safe.
+ * remaining work runs. A job without an estimate is expected to need as much CPU time again as it
+ * has used, and one that has exceeded its estimate as much again as the excess. See
+ * journal/remaining-work.md. Not thread-safe.
  *
  * <p>Resource groups come between the two: within a class, the group with the least CPU time per
  * weight runs.
  *
  * <p>That order alone would starve a job for as long as shorter ones keep arriving. The oldest
  * runnable job of a class therefore earns credit too, at a fraction of the class's CPU time. So
- * does the job that is furthest past its deadline, which each job reaches by waiting and postpones
- * by running.
+ * does the shortest job that is past its deadline, which each job reaches by waiting and postpones
+ * by running. Both rules apply later to a job with much remaining work.
  *
  * <p>Two rules favor queries for a bounded time. They save credit while none runs, so that a query
  * need not wait for a checkpoint's burst. Batch jobs incur debt while they run alone, so that they
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * writes together would have one minimum share, and each would be many times slower than a query of
  * its size.
  */
-final class RunQueue<T> {
+public final class RunQueue<T> {
   private static final int STREAM = WorkloadClass.STREAM.ordinal();
   private static final int INTERACTIVE = WorkloadClass.INTERACTIVE.ordinal();
   private static final int BATCH = WorkloadClass.BATCH.ordinal();
@@ -60,6 +62,14 @@ final class RunQueue<T> {
   /** A job that gets a quarter of a core does not approach its deadline. */
   private static final int SLACK_PER_CPU_NANO = 4;
 
+  /** Bounds the delay of a job whose estimate is far too high, such as one that ends at a limit. */
+  private static final int MAX_RANK_PER_CPU_NANO = 8;
+
+  /** A long job expects to wait, so it earns no credit during a burst of shorter ones. */
+  private static final int GRACE_PER_REMAINING_NANO = 20;
+
+  private static final long MAX_GRACE_NANOS = 60_000_000_000L;
+
   /** Per thread. With this debt, a job that ran alone does not delay a burst of short ones. */
   private static final long MAX_JOB_DEBT_NANOS = 25_000_000;
 
@@ -70,15 +80,15 @@ final class RunQueue<T> {
   private static final long SHORT_BATCH_JOB_NANOS = 250_000_000;
 
   private static final Comparator<Job> BY_RANK = Comparator.comparingLong(job -> job.rankNanos);
-  private static final Comparator<Job> BY_AGE = Comparator.comparingLong(job -> job.sequenceNumber);
-  private static final Comparator<Job> BY_DEADLINE =
-      (first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos);
+  private static final Comparator<Job> BY_AGE =
+      Comparator.<Job>comparingLong(job -> job.arrivalNanos + job.graceNanos)
+          .thenComparingLong(job -> job.sequenceNumber);
 
   /** Per thread. A group that has used less than its share may run ahead by this much CPU time. */
   private static final long MAX_GROUP_CREDIT_NANOS = 250_000_000;
 
   /** The tasks of one job on this worker. */
-  static final class Job {
+  public static final class Job {
     final WorkloadClass workloadClass;
     long cpuNanos;
     CpuShare share = CpuShare.DEFAULT;
@@ -86,11 +96,16 @@ final class RunQueue<T> {
     // By class, the CPU time per weight of the job's group, whose jobs share the array.
     private long[] groupTimes = {};
 
+    // The value of cpuNanos at which the job is expected to end.
+    private long estimatedEndNanos;
     // The sort key, which stays fixed while the job is in a priority queue.
     private long rankNanos;
+    // The time by which its remaining work postpones its arrival and its deadline.
+    private long graceNanos;
+    private long arrivalNanos;
     // The order of the jobs' first tasks, from 1.
     private long sequenceNumber;
-    // Earned as the oldest or the most overdue runnable job, and spent by running.
+    // Earned as the oldest or the shortest overdue runnable job, and spent by running.
     private long creditNanos;
     // The deadline while the job has queued tasks, and otherwise the wait that remains until it.
     private long deadlineNanos;
@@ -98,7 +113,7 @@ final class RunQueue<T> {
     // The running quanta of a short batch job that count towards the share of queries.
     private int interactiveQuantumCount;
 
-    Job(WorkloadClass workloadClass) {
+    public Job(WorkloadClass workloadClass) {
       this.workloadClass = workloadClass;
     }
   }
@@ -113,14 +128,18 @@ final class RunQueue<T> {
   private final int threadCount;
   private final LongSupplier clock;
   private long jobCount;
+  private long lastChargeNanos;
+  private final Comparator<Job> overdueFirst =
+      Comparator.<Job, Boolean>comparing(job -> !isOverdue(job)).thenComparing(BY_RANK);
   private final Map<String, long[]> timesByGroup = new HashMap<>();
 
   /** By class, the highest group time at which a quantum has started. */
   private final long[] classTimes = new long[CREDIT_ORDER.length];
 
   /** {@code clock} returns monotonic nanoseconds. */
-  RunQueue(int threadCount, double batchShare, LongSupplier clock) {
-    this.clock = clock;
+  public RunQueue(int threadCount, double batchShare, LongSupplier clock) {
+    long originNanos = clock.getAsLong();
+    this.clock = () -> clock.getAsLong() - originNanos;
     this.threadCount = threadCount;
     minimumShares = new double[] {0.25, 0.25, batchShare};
     maxDebtNanos =
@@ -135,7 +154,7 @@ final class RunQueue<T> {
    *
    * @param precedesOthers whether the task runs before its job's other tasks
    */
-  void addTask(Job job, T task, boolean precedesOthers) {
+  public void addTask(Job job, T task, boolean precedesOthers) {
     ArrayDeque<T> tasks = tasksByJob.get(job);
     if (tasks == null) {
       tasks = new ArrayDeque<>();
@@ -143,6 +162,7 @@ final class RunQueue<T> {
       job.deadlineNanos = clock.getAsLong() + job.slackNanos;
       if (job.sequenceNumber == 0) {
         job.sequenceNumber = ++jobCount;
+        job.arrivalNanos = clock.getAsLong();
         job.groupTimes =
             timesByGroup.computeIfAbsent(job.share.groupName(), _ -> new long[CREDIT_ORDER.length]);
       }
@@ -156,7 +176,7 @@ final class RunQueue<T> {
   }
 
   /** Removes a task that was added and not yet polled. */
-  void removeTask(Job job, T task) {
+  public void removeTask(Job job, T task) {
     ArrayDeque<T> tasks = Objects.requireNonNull(tasksByJob.get(job));
     tasks.remove(task);
     if (tasks.isEmpty()) {
@@ -179,7 +199,7 @@ final class RunQueue<T> {
    *
    * @param isBatchPaused whether batch tasks run only on credit
    */
-  @Nullable T pollTask(boolean isBatchPaused) {
+  public @Nullable T pollTask(boolean isBatchPaused) {
     int selectedClass = selectClass(isBatchPaused);
     if (selectedClass < 0) {
       return null;
@@ -204,14 +224,14 @@ final class RunQueue<T> {
     if (oldestJob.creditNanos > 0) {
       return oldestJob;
     }
-    Job earliestJob = findFirstJob(classIndex, BY_DEADLINE, groupJob, true);
-    return earliestJob.creditNanos > 0
-        ? earliestJob
+    Job overdueJob = findFirstJob(classIndex, overdueFirst, groupJob, true);
+    return overdueJob.creditNanos > 0
+        ? overdueJob
         : findFirstJob(classIndex, BY_RANK, groupJob, true);
   }
 
   /** Charges a finished quantum to its job and class. Call it after the task was added again. */
-  void chargeQuantum(Job job, long cpuNanos) {
+  public void chargeQuantum(Job job, long cpuNanos) {
     int chargedClass = job.workloadClass.ordinal();
     job.cpuNanos += cpuNanos;
     classCpuNanos[chargedClass] += cpuNanos;
@@ -224,15 +244,17 @@ final class RunQueue<T> {
     }
     job.groupTimes[chargedClass] += cpuNanos / job.share.weight();
     Job oldestJob = findFirstJob(chargedClass, BY_AGE, job, true);
-    oldestJob.creditNanos += (long) (cpuNanos * OLDEST_JOB_SHARES[chargedClass]);
-    long nowNanos = clock.getAsLong();
-    postponeDeadline(job, cpuNanos, nowNanos);
-    Job earliestJob = findFirstJob(chargedClass, BY_DEADLINE, job, true);
-    if (earliestJob.deadlineNanos - nowNanos < 0) {
-      earliestJob.creditNanos += (long) (cpuNanos * OVERDUE_JOB_SHARES[chargedClass]);
+    lastChargeNanos = clock.getAsLong();
+    if (oldestJob.arrivalNanos + oldestJob.graceNanos <= lastChargeNanos) {
+      oldestJob.creditNanos += (long) (cpuNanos * OLDEST_JOB_SHARES[chargedClass]);
+    }
+    postponeDeadline(job, cpuNanos, lastChargeNanos);
+    Job overdueJob = findFirstJob(chargedClass, overdueFirst, job, true);
+    if (isOverdue(overdueJob)) {
+      overdueJob.creditNanos += (long) (cpuNanos * OVERDUE_JOB_SHARES[chargedClass]);
     }
     job.creditNanos = Math.max(job.creditNanos - cpuNanos, -MAX_JOB_DEBT_NANOS * threadCount);
-    earliestJob.creditNanos = Math.min(earliestJob.creditNanos, MAX_JOB_CREDIT_NANOS * threadCount);
+    overdueJob.creditNanos = Math.min(overdueJob.creditNanos, MAX_JOB_CREDIT_NANOS * threadCount);
     oldestJob.creditNanos = Math.min(oldestJob.creditNanos, MAX_JOB_CREDIT_NANOS * threadCount);
     for (int i = 0; i < creditNanos.length; i++) {
       boolean earnsCredit = i == chargedClass || i == INTERACTIVE || isWaiting(i);
@@ -247,10 +269,24 @@ final class RunQueue<T> {
     }
   }
 
+  private boolean isOverdue(Job job) {
+    return job.deadlineNanos + job.graceNanos < lastChargeNanos;
+  }
+
   private void postponeDeadline(Job job, long cpuNanos, long nowNanos) {
     long slackNanos = tasksByJob.containsKey(job) ? job.deadlineNanos - nowNanos : job.slackNanos;
     job.slackNanos = Math.min(MAX_SLACK_NANOS, slackNanos + SLACK_PER_CPU_NANO * cpuNanos);
     job.deadlineNanos = nowNanos + job.slackNanos;
+  }
+
+  /** Expects {@code job} to end after {@code nanosPerThread} of further CPU time on each thread. */
+  public void setRemainingWork(Job job, long nanosPerThread) {
+
+    job.estimatedEndNanos =
+        job.cpuNanos + Math.min(nanosPerThread, Long.MAX_VALUE / 2 / threadCount) * threadCount;
+    if (jobsByClass.get(job.workloadClass.ordinal()).remove(job)) {
+      enqueueJob(job);
+    }
   }
 
   void clearBatchDebt() {
@@ -320,11 +356,16 @@ final class RunQueue<T> {
   }
 
   private void enqueueJob(Job job) {
+    long remainingNanos = job.estimatedEndNanos - job.cpuNanos;
     // Stream jobs rank by when they last ran: by total time, a new job would starve the old ones.
     job.rankNanos =
         job.workloadClass == WorkloadClass.STREAM
             ? classCpuNanos[job.workloadClass.ordinal()]
-            : job.cpuNanos;
+            : Math.min(Math.abs(remainingNanos), MAX_RANK_PER_CPU_NANO * job.cpuNanos);
+    job.graceNanos =
+        GRACE_PER_REMAINING_NANO
+            * Math.clamp(
+                remainingNanos / threadCount, 0, MAX_GRACE_NANOS / GRACE_PER_REMAINING_NANO);
     jobsByClass.get(job.workloadClass.ordinal()).add(job);
   }
 }

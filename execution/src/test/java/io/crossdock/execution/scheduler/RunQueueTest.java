@@ -146,6 +146,54 @@ class RunQueueTest {
   }
 
   @Test
+  void jobsWithEstimatesRunOneAfterAnotherInTheOrderOfTheirRemainingWork() {
+    List<RunQueue.Job> jobs =
+        Stream.generate(() -> addJob(WorkloadClass.INTERACTIVE)).limit(3).toList();
+    jobs.forEach(job -> job.cpuNanos = 10 * SECOND_NANOS);
+    queue.setRemainingWork(jobs.get(0), 3 * SECOND_NANOS);
+    queue.setRemainingWork(jobs.get(1), SECOND_NANOS);
+    queue.setRemainingWork(jobs.get(2), 2 * SECOND_NANOS);
+    runQuanta(2000);
+    assertThat(jobs).extracting(job -> job.cpuNanos / SECOND_NANOS).containsExactly(10L, 14L, 10L);
+  }
+
+  @Test
+  void jobThatExceedsItsEstimateYieldsOnceTheExcessReachesTheWorkOfAnother() {
+    RunQueue.Job otherJob = addJob(WorkloadClass.INTERACTIVE);
+    RunQueue.Job runaway = addJob(WorkloadClass.INTERACTIVE);
+    otherJob.cpuNanos = SECOND_NANOS;
+    runaway.cpuNanos = SECOND_NANOS;
+    queue.setRemainingWork(otherJob, SECOND_NANOS);
+    queue.setRemainingWork(runaway, 0);
+    runQuanta(1999);
+    assertThat(otherJob.cpuNanos).isEqualTo(SECOND_NANOS);
+    runQuanta(2000);
+    assertThat(otherJob.cpuNanos / 1e9 - 1)
+        .as("all but the share of the oldest")
+        .isBetween(3.0, 3.1);
+  }
+
+  @Test
+  void estimateThatIsFarTooHighDelaysJobByBoundedFactor() {
+    RunQueue.Job otherJob = addJob(WorkloadClass.INTERACTIVE);
+    RunQueue.Job job = addJob(WorkloadClass.INTERACTIVE);
+    queue.setRemainingWork(job, Long.MAX_VALUE);
+    runQuanta(900);
+    assertThat(otherJob.cpuNanos / job.cpuNanos).isBetween(7L, 8L);
+  }
+
+  @Test
+  void longJobGetsTheShareOfTheOldestAfterOneMinute() {
+    RunQueue.Job job = addJob(WorkloadClass.INTERACTIVE);
+    job.cpuNanos = SECOND_NANOS;
+    queue.setRemainingWork(job, 3600 * SECOND_NANOS);
+    runAmongShortJobs(List.of(job), 60, 4);
+    assertThat(job.cpuNanos).isLessThan(SECOND_NANOS + 2 * QUANTUM_NANOS);
+    runAmongShortJobs(List.of(job), 10, 4);
+    assertThat(job.cpuNanos / 1e9).isGreaterThan(10.9);
+  }
+
+  @Test
   void newQueryRunsUntilItHasCaughtUp() {
     RunQueue.Job oldJob = addJob(WorkloadClass.INTERACTIVE);
     runQuanta(50);

@@ -15,8 +15,10 @@ import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -32,6 +34,9 @@ final class CopyInputs {
   private final List<StageRun> producers;
   private final List<CopyOutput> outputs;
   private final int bucketCount;
+
+  /** By bucket, its holders at the layout of the consumer. */
+  private PlacementMap holders = PlacementMap.EMPTY;
 
   private CopyInputs(
       StageRun consumer, List<StageRun> producers, JobPlan plan, CopyInventory inventory) {
@@ -99,6 +104,7 @@ final class CopyInputs {
   /** Returns the fixed tasks, or none if the workers claim the buckets. */
   StageLayout createLayout(JobSpec job, JobWorkers workers) {
     PlacementMap map = locateBuckets(workers.getPlacementMap());
+    holders = map;
     long rowCount =
         outputs.stream()
             .flatMap(output -> output.parts.stream())
@@ -156,13 +162,38 @@ final class CopyInputs {
     return new StageLayout(List.copyOf(tasksByWave.values()));
   }
 
+  /** Returns the workers that held all of {@code buckets} at the layout. */
+  Set<String> listHolders(int... buckets) {
+    Set<String> names = new LinkedHashSet<>();
+    for (int replica :
+        List.of(holders.firstReplicas()[buckets[0]], holders.secondReplicas()[buckets[0]])) {
+      if (replica != PlacementMap.NONE
+          && Arrays.stream(buckets)
+              .allMatch(bucket ->
+                  holders.firstReplicas()[bucket] == replica
+                      || holders.secondReplicas()[bucket] == replica)) {
+        names.add(holders.workerNames().get(replica));
+      }
+    }
+    return names;
+  }
+
   /**
    * An attempt of {@code task} on {@code sender} could not read {@code bucket} of the part {@code
    * partId}.
    */
-  void handleMiss(Task task, String partId, int bucket, WorkerSlots sender) {
-    // The worker that the layout prefers may be the lost one.
-    task.preferredWorker = sender.getWorker().name();
+  void handleMiss(Task task, String partId, int bucket, WorkerSlots sender, JobWorkers workers) {
+    // A busy holder can fail to answer a peer in time, and can still read the bucket itself.
+    Set<String> holderNames = listHolders(bucket);
+    String senderName = sender.getWorker().name();
+    task.preferredWorker =
+        workers.getLiveWorkers().stream()
+            .filter(worker -> worker.isEligibleForLayout() && !holderNames.contains(senderName))
+            .map(worker -> worker.getWorker().name())
+            .filter(holderNames::contains)
+            .findFirst()
+            .orElse(senderName);
+    boolean hasAskedHolder = senderName.equals(task.preferredWorker);
     consumer.rebuildPendingTasks();
     for (CopyOutput output : outputs) {
       for (CopyOutput.Part part : output.parts) {
@@ -171,7 +202,8 @@ final class CopyInputs {
         // A miss that no report explains, as of an evicted part, usually recurs for other buckets.
         if (held == null
             || task.lostInputCount > MAX_MISS_COUNT
-            || (held.part().id().equals(partId)
+            || (hasAskedHolder
+                && held.part().id().equals(partId)
                 && !buckets.get(bucket)
                 && !part.isShuffled(bucket))) {
           buckets.set(0, bucketCount);

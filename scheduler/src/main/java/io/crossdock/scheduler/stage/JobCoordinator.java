@@ -14,6 +14,7 @@ import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.TaskMetrics;
+import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.InputLost;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
@@ -81,6 +82,7 @@ final class JobCoordinator {
   private final ResultDelivery result;
   private final TaskDispatcher dispatcher;
   private final Hedging hedging;
+  private final RemainingWork remainingWork;
   private final JobStatistics statistics;
   private final CompletableFuture<WriteResult> completion = new CompletableFuture<>();
 
@@ -123,6 +125,7 @@ final class JobCoordinator {
     result = new ResultDelivery(stages.getLast());
     dispatcher = new TaskDispatcher(spec, workers, stages, result);
     hedging = new Hedging(spec, workers, stages, budgets);
+    remainingWork = new RemainingWork(spec, workers, stages);
     statistics = new JobStatistics(spec, stages);
   }
 
@@ -223,10 +226,13 @@ final class JobCoordinator {
     workers.setNanos(nowNanos);
   }
 
-  void handleClaim(AttemptId attempt, WorkerSlots sender) {
+  void handleClaim(WorkerMessage.ClaimShards claim, WorkerSlots sender) {
+    AttemptId attempt = claim.attempt();
     Task task = findRunningTask(attempt, sender);
     if (task != null) {
-      StageClaims claims = requireNonNull(stages.get(attempt.stageId()).claims);
+      StageRun stage = stages.get(attempt.stageId());
+      stage.recordProgress(task, claim.cpuNanos());
+      StageClaims claims = requireNonNull(stage.claims);
       sender.sendMessage(new MasterMessage.GrantShards(attempt, claims.grantShards(task, sender)));
     }
   }
@@ -342,7 +348,7 @@ final class JobCoordinator {
             ? null
             : CopyExchange.MissingBucket.parseSegmentName(report.lostInput().name());
     if (stage.copyInputs != null && missing != null) {
-      stage.copyInputs.handleMiss(task, missing.partId(), missing.bucket(), sender);
+      stage.copyInputs.handleMiss(task, missing.partId(), missing.bucket(), sender, workers);
     } else if (report.kind() == FailureKind.LOST_INPUT) {
       task.recordLostInput(sender);
     } else {
@@ -417,6 +423,7 @@ final class JobCoordinator {
     }
     result.handleTick();
     dispatcher.handleTick();
+    remainingWork.handleTick();
     for (StageRun stage : stages) {
       if (stage.isNeeded
           && stage.hasCompleteInputs()

@@ -100,20 +100,25 @@ final class PendingTasks {
 
   /**
    * Removes a task below {@code endIndex}: one without a preference that {@code isEligible}
-   * accepts, or else one from the longest queue whose wait has expired, among the workers that
-   * {@code mayTakeFrom} accepts.
+   * accepts, or else the first that {@code mayTake} accepts of the longest queue whose wait has
+   * expired.
    */
-  @Nullable Task pollAny(int endIndex, Predicate<Task> isEligible, Predicate<String> mayTakeFrom) {
+  @Nullable Task pollAny(int endIndex, Predicate<Task> isEligible, Predicate<Task> mayTake) {
     Task task = pollWithoutPreference(endIndex, isEligible);
     if (task != null) {
       return task;
     }
-    return expiredQueues.entrySet().stream()
-        .filter(entry -> entry.getValue().tasks.firstKey() < endIndex)
-        .filter(entry -> mayTakeFrom.test(entry.getKey()))
-        .max(Comparator.comparingInt(entry -> entry.getValue().tasks.size()))
-        .map(entry -> pollQueue(entry.getKey(), entry.getValue()))
-        .orElse(null);
+    task =
+        expiredQueues.values().stream()
+            .sorted(Comparator.comparingInt(queue -> -queue.tasks.size()))
+            .flatMap(queue -> queue.tasks.headMap(endIndex).values().stream())
+            .filter(mayTake)
+            .findFirst()
+            .orElse(null);
+    if (task != null) {
+      removeTask(task);
+    }
+    return task;
   }
 
   /**

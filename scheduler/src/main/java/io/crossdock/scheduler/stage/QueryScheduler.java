@@ -269,8 +269,8 @@ public final class QueryScheduler implements Membership.Listener {
     switch (message) {
       case TaskFinished report ->
           postReport(report.attempt(), job -> job.handleTaskFinished(report, worker));
-      case WorkerMessage.ClaimShards(AttemptId attempt) ->
-          postReport(attempt, job -> job.handleClaim(attempt, worker));
+      case WorkerMessage.ClaimShards claim ->
+          postReport(claim.attempt(), job -> job.handleClaim(claim, worker));
       case TaskFailed report ->
           postReport(report.attempt(), job -> job.handleTaskFailed(report, worker));
       case InputLost report ->

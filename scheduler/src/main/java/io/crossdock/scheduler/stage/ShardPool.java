@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * speed is only what its claims in this stage show. See journal/claims.md.
  *
  * <p>A shard's owner is its first available replica. The other replica takes it if the owner would
- * finish much later, or once it has no shard of its own. Any worker takes a shard without an owner.
+ * finish much later, or once it has no shard of its own. Any worker takes a shard without an owner,
+ * unless it awaits a replica.
  */
 final class ShardPool {
   /** These divide a worker's share of the stage. */
@@ -46,6 +48,9 @@ final class ShardPool {
 
     /** Null while the worker gets no tasks. */
     @Nullable WorkerSlots worker;
+
+    /** Whether its shards wait for it while they have no available replica. */
+    boolean isAwaited;
 
     /** The first shards before this index are claimed. */
     int cursor;
@@ -140,8 +145,12 @@ final class ShardPool {
     return remainingWeight == 0;
   }
 
-  /** Makes {@code available} the only workers that own shards. */
-  void updateWorkers(Collection<WorkerSlots> available) {
+  /**
+   * Makes {@code available} the only workers that own shards.
+   *
+   * @param awaitedNames the unavailable replicas whose shards no worker without them may take
+   */
+  void updateWorkers(Collection<WorkerSlots> available, Set<String> awaitedNames) {
     Map<String, WorkerSlots> byName = new HashMap<>();
     for (WorkerSlots worker : available) {
       byName.put(worker.getWorker().name(), worker);
@@ -153,6 +162,8 @@ final class ShardPool {
     for (Map.Entry<String, Claimant> entry : claimantsByName.entrySet()) {
       Claimant claimant = entry.getValue();
       WorkerSlots worker = byName.get(entry.getKey());
+      hasChanged |= claimant.isAwaited != awaitedNames.contains(entry.getKey());
+      claimant.isAwaited = awaitedNames.contains(entry.getKey());
       if (worker != claimant.worker) {
         hasChanged = true;
         setRate(claimant, 0);
@@ -182,13 +193,18 @@ final class ShardPool {
     }
     for (int shard = unclaimed.nextSetBit(0); shard >= 0; shard = unclaimed.nextSetBit(shard + 1)) {
       Claimant owner = findOwner(shard);
-      if (owner == null) {
+      if (owner != null) {
+        owner.backlog += weights[shard];
+      } else if (!isAwaited(map.firstReplicas()[shard])
+          && !isAwaited(map.secondReplicas()[shard])) {
         unownedShards.add(shard);
         hasHadUnownedShards = true;
-      } else {
-        owner.backlog += weights[shard];
       }
     }
+  }
+
+  private boolean isAwaited(int replicaIndex) {
+    return replicaIndex != PlacementMap.NONE && replicas[replicaIndex].isAwaited;
   }
 
   /** Makes the shards of a lost task unclaimed again. */

@@ -181,7 +181,8 @@ final class StageClaims {
   void updateWorkers() {
     if (pool != null) {
       pool.updateWorkers(
-          workers.getLiveWorkers().stream().filter(WorkerSlots::isAvailable).toList());
+          workers.getLiveWorkers().stream().filter(WorkerSlots::isAvailable).toList(),
+          run.listAwaitedHolders());
     }
   }
 
@@ -203,6 +204,14 @@ final class StageClaims {
     long unitCount =
         scan == null ? map.getShardCount() : job.plan().getInput(scan.scanId).countSplits();
     return (int) Math.min(unitCount, workers.getLiveWorkers().size());
+  }
+
+  long getTotalWeight() {
+    return pool == null ? 0 : pool.getTotalWeight();
+  }
+
+  long getWeight(Task task) {
+    return task.shards == null ? 0 : getPool().sumWeights(task.shards);
   }
 
   private long countUsefulDrivers(long weight) {
@@ -343,7 +352,11 @@ final class StageClaims {
     vacantTasks.add(task);
   }
 
-  /** Adds a fixed task for each other replica of the shards of {@code task}, and returns them. */
+  /**
+   * Adds a fixed task for each other replica of the shards of {@code task}, and returns them. Adds
+   * none if only {@code excluded} has one of its buckets, because the piece would read it from
+   * there.
+   */
   List<Task> addPieces(Task task, WorkerSlots excluded) {
     updateWorkers();
     Map<Optional<WorkerSlots>, List<Integer>> shardsByReplica = new LinkedHashMap<>();
@@ -353,6 +366,9 @@ final class StageClaims {
               Optional.ofNullable(getPool().findOtherReplica(shard, excluded)),
               _ -> new ArrayList<>())
           .add(shard);
+    }
+    if (scan == null && shardsByReplica.containsKey(Optional.empty())) {
+      return List.of();
     }
     List<Task> pieces = new ArrayList<>();
     shardsByReplica.forEach((replica, shardList) -> {

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one stage, and their transitions between pending, running and committed. */
@@ -177,6 +178,30 @@ final class StageRun {
     return claims != null && claims.hasUnclaimedShards();
   }
 
+  /**
+   * Returns the suspected workers of a stage that reads buckets. Their peers do not ask them, and a
+   * miss costs a scan of the table, which takes far longer than most suspicions last.
+   */
+  Set<String> listAwaitedHolders() {
+    return copyInputs == null
+        ? Set.of()
+        : workers.getLiveWorkers().stream()
+            .filter(worker -> worker.getSuspicion().isSuspected())
+            .map(worker -> worker.getWorker().name())
+            .collect(Collectors.toSet());
+  }
+
+  /** Returns the workers that can run {@code task} without reading its input from a peer. */
+  Set<String> listHolders(Task task) {
+    int[] buckets = task.input.partitions() != null ? task.input.partitions() : task.shards;
+    if (copyInputs != null && buckets != null) {
+      return copyInputs.listHolders(buckets);
+    }
+    return needsCacheAffinity && task.preferredWorker != null
+        ? Set.of(task.preferredWorker)
+        : Set.of();
+  }
+
   /** Includes the tasks that claims are still to create. */
   int estimateTaskCount() {
     return Math.max(tasks.size(), claims == null ? 0 : claims.estimateWorkerCount());
@@ -186,6 +211,16 @@ final class StageRun {
     return claims != null
         ? claims.estimateDriverCount()
         : tasks.stream().mapToLong(task -> task.input.driverCount()).sum();
+  }
+
+  /** Returns the work of the stage, in rows of its shards or else in tasks. */
+  long getTotalWeight() {
+    return claims == null ? tasks.size() : claims.getTotalWeight();
+  }
+
+  /** An attempt has processed about all the input that {@code task} has so far. */
+  void recordProgress(Task task, long cpuNanos) {
+    task.progress = new Task.Progress(claims == null ? 1 : claims.getWeight(task), cpuNanos);
   }
 
   /** Requires an input that is not replicated. */
@@ -486,6 +521,7 @@ final class StageRun {
    * commits, which differs from that result only in a race.
    */
   List<LateTasks.Finished> finishAttempt(Task task, Task.Attempt attempt, TaskFinished report) {
+    recordProgress(task, report.metrics().cpuNanos());
     endAttempt(task, attempt);
     cancelAttempts(task);
     List<LateTasks.Finished> commits =

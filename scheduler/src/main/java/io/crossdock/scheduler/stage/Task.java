@@ -35,6 +35,9 @@ final class Task {
   /** What the coordinator keeps of a successful attempt's report. */
   record Commit(AttemptId attempt, long outputBytes, long rowCount, WriteResult writeResult) {}
 
+  /** The input that an attempt had processed at its latest report, and the CPU time for it. */
+  record Progress(long weight, long cpuNanos) {}
+
   /** A reader that finds no copy of an input is seldom the cause, so that counts much less. */
   private static final int WORKER_FAULT_PENALTY = 16;
 
@@ -83,6 +86,7 @@ final class Task {
   /** Whether a committed output was discarded, and no attempt has started since. */
   boolean hasDiscardedOutput;
 
+  @Nullable Progress progress;
   @Nullable Commit committed;
 
   /** The committed output as readers are given it; null if it has no rows. */

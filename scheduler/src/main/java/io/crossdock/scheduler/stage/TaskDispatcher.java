@@ -5,6 +5,7 @@ import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -229,7 +230,8 @@ final class TaskDispatcher {
             ? pending.pollPreferred(worker.getWorker().name(), endIndex)
             : isEarly
                 ? pending.pollWithoutPreference(endIndex, isEligible)
-                : pending.pollAny(endIndex, isEligible, owner -> mayTakeTask(stage, worker, owner));
+                : pending.pollAny(
+                    endIndex, isEligible, candidate -> mayTakeTask(stage, worker, candidate));
     StageClaims claims = task == null && stage.hasUnclaimedShards() ? stage.claims : null;
     boolean isRerun =
         task != null ? task.attemptCount > 0 : claims != null && claims.isRecovering();
@@ -242,14 +244,20 @@ final class TaskDispatcher {
   }
 
   /**
-   * Reading a split from its replica costs both workers more CPU time than the scan, so a worker
-   * that runs any other task leaves it to an available owner. See journal/shard-store.md.
+   * Reading a split or bucket from its holder costs both workers more CPU time than the scan, so a
+   * worker that runs any other task leaves it to an available holder. See journal/shard-store.md.
    */
-  private boolean mayTakeTask(StageRun stage, WorkerSlots worker, String ownerName) {
-    return !stage.needsCacheAffinity
-        || worker.getLoad() == 0
-        || workers.getLiveWorkers().stream()
-            .noneMatch(owner -> owner.getWorker().name().equals(ownerName) && owner.isAvailable());
+  private boolean mayTakeTask(StageRun stage, WorkerSlots worker, Task task) {
+    Set<String> holders = stage.listHolders(task);
+    if (holders.isEmpty() || holders.contains(worker.getWorker().name())) {
+      return true;
+    }
+    boolean hasAvailableHolder =
+        workers.getLiveWorkers().stream()
+            .anyMatch(other -> other.isAvailable() && holders.contains(other.getWorker().name()));
+    return hasAvailableHolder
+        ? worker.getLoad() == 0
+        : Collections.disjoint(holders, stage.listAwaitedHolders());
   }
 
   private int countAllowedDrivers() {

@@ -21,12 +21,14 @@ import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.MasterMessage.StartTasks;
 import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
+import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
@@ -45,6 +47,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs a stage with a projection and its consumer on four workers, by single scheduler events.
@@ -230,6 +234,158 @@ final class CopyInputsTest {
         .allMatch(buckets -> buckets.size() == PARTITION_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void bucketsWaitForTheirOnlyHolderWhileItIsSuspected(int rootStageId) {
+    suspectFirstWorker();
+    submitJob(rootStageId, BASE_FILE);
+    takeTasks(1).forEach(task -> finishTask(task, null));
+    runTicksWithoutFirstWorker(30);
+    assertNoTaskHasStarted();
+
+    sendHeartbeat(workers.getFirst(), ClassUsage.NONE);
+    scheduler.handleTick();
+    StartedTask task = takeOnlyTask(1);
+    assertThat(task.worker()).isSameAs(workers.getFirst());
+    assertThat(task.listBuckets()).containsExactly(0, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void oneScanSuppliesTheBucketsOfSuspectThatIsThenLost(int rootStageId) {
+    suspectFirstWorker();
+    submitJob(rootStageId, BASE_FILE);
+    takeTasks(1).forEach(task -> finishTask(task, null));
+    loseWorker(0);
+    reportMiss(takeTasks(1).getFirst(), "base", 0);
+    assertThat(takeOnlyTask(0).listShuffledBuckets()).containsOnly(Set.of(0, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void secondReplicaRunsTheBucketsOfSuspect(int rootStageId) {
+    reportBuckets(1, 0, 1, 4, 5);
+    suspectFirstWorker();
+    submitJob(rootStageId, BASE_FILE);
+    List<StartedTask> tasks = new ArrayList<>(takeTasks(1));
+    assertThat(tasks).hasSize(WORKER_COUNT - 1);
+    if (!tasks.getFirst().listBuckets().contains(0)) {
+      // The workers without the buckets stay busy.
+      finishTask(tasks.getFirst(), null);
+      runTicksWithoutFirstWorker(10);
+      tasks.addAll(takeTasks(1));
+    }
+    assertThat(tasks)
+        .filteredOn(task -> task.listBuckets().contains(0))
+        .extracting(StartedTask::worker)
+        .containsExactly(workers.get(1));
+  }
+
+  @Test
+  void slowWorkerClaimsTheBucketsThatOnlyItHolds() {
+    slowDownFirstWorker();
+    submitJob(3, BASE_FILE);
+    StartedTask task = takeTasks(1).getFirst();
+    assertThat(task.worker()).isSameAs(workers.getFirst());
+    assertThat(task.listBuckets()).containsExactly(0, 4);
+  }
+
+  @Test
+  void fixedTasksOfSlowWorkerGoToTheSecondReplica() {
+    reportBuckets(1, 0, 1, 4, 5);
+    slowDownFirstWorker();
+    submitJob(BASE_FILE);
+    assertThat(takeTasks(1).getFirst())
+        .satisfies(task -> assertThat(task.worker()).isSameAs(workers.get(1)))
+        .satisfies(task -> assertThat(task.listBuckets()).containsExactly(0, 1, 4, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void peersReadTheBucketsOfDrainingHolderWithoutScan(int rootStageId) {
+    scheduler.onWorkerDraining(workers.getFirst().identity);
+    submitJob(rootStageId, BASE_FILE);
+    List<StartedTask> tasks = takeTasks(1);
+    assertThat(tasks).noneMatch(task -> task.worker() == workers.getFirst());
+    assertThat(tasks).flatMap(StartedTask::listBuckets).contains(0).doesNotHaveDuplicates();
+    assertThat(tasks).flatMap(StartedTask::listShuffledBuckets).containsOnly(Set.of());
+  }
+
+  @Test
+  void workerWithOtherTasksTakesOnlyThePendingTaskWhoseBucketItHolds() {
+    // Each bucket is then a task of its own.
+    scheduler.getCopyInventory().setParts(Map.of("base", createPart("base", 32_000_000)));
+    reportBuckets(1, 1, 4, 5);
+    submitJob(BASE_FILE);
+    List<StartedTask> firstTasks = takeTasks(1);
+    firstTasks.subList(1, 3).forEach(task -> finishTask(task, null));
+    List<StartedTask> secondTasks = takeTasks(1);
+    startOtherJobOnEveryWorker();
+    secondTasks.reversed().forEach(task -> finishTask(task, null));
+    runTicks(workers, 30);
+
+    StartedTask task = takeOnlyTask(1);
+    assertThat(task.worker()).isSameAs(workers.get(1));
+    assertThat(task.listBuckets()).containsExactly(4);
+  }
+
+  @Test
+  void failedTaskLeavesItsHolderAndItsMissReturnsItWithoutScan() {
+    reportBuckets(1, 0, 1, 4, 5);
+    submitJob(BASE_FILE);
+    List<StartedTask> readers = takeTasks(1);
+    finishTask(readers.get(2), null);
+    reportFailure(readers.getFirst(), FailureKind.WORKER_ERROR, null);
+    StartedTask retry = takeOnlyTask(1);
+    assertThat(retry.worker()).isSameAs(workers.get(2));
+
+    finishTask(readers.get(1), null);
+    reportMiss(retry, "base", 0);
+    assertThat(takeOnlyTask(1).listShuffledBuckets()).containsOnly(Set.of());
+  }
+
+  @Test
+  void missOfPeerMovesTheTaskToTheHolderWithoutScan() {
+    slowDownFirstWorker();
+    submitJob(BASE_FILE);
+    StartedTask reader = takeTasks(1).getFirst();
+    assertThat(reader.listBuckets()).contains(0);
+    assertThat(reader.worker()).isNotSameAs(workers.getFirst());
+    reportMiss(reader, "base", 0);
+    assertThat(takeOnlyTask(1).worker()).isSameAs(workers.getFirst());
+  }
+
+  @Test
+  void scanRestartsOnlyOnceForTheMissesOfTwoLostWorkers() {
+    submitJob(BASE_FILE);
+    takeTasks(1).subList(2, WORKER_COUNT).forEach(task -> finishTask(task, null));
+    loseWorker(0);
+    loseWorker(1);
+    List<StartedTask> retries = takeTasks(1);
+    reportMiss(retries.getFirst(), "base", retries.getFirst().listBuckets().getFirst());
+    StartedTask scan = takeOnlyTask(0);
+    assertThat(scan.listShuffledBuckets()).containsOnly(Set.of(0, 1, 4, 5));
+    reportMiss(retries.getLast(), "base", retries.getLast().listBuckets().getFirst());
+    finishTask(scan);
+    assertThat(takeTasks(1)).hasSize(2);
+  }
+
+  @Test
+  void taskThatCannotReadShuffleRestartsOnAnotherWorker() {
+    submitJob(createSplit("appended"), BASE_FILE);
+    StartedTask scan = takeOnlyTask(0);
+    finishTask(scan);
+    List<StartedTask> readers = takeTasks(1);
+    readers.subList(1, WORKER_COUNT).forEach(this::finishTask);
+    reportFailure(
+        readers.getFirst(),
+        FailureKind.LOST_INPUT,
+        scan.assignment().attempt().getOutputSegmentId());
+    StartedTask retry = takeOnlyTask(1);
+    assertThat(retry.worker()).isNotSameAs(workers.getFirst());
+    assertThat(retry.listShuffledBuckets()).containsOnly(Set.of());
+  }
+
   @Test
   void anAdoptedJobShufflesAllRowsAgain() {
     Map<Integer, StageLayout> layouts = new HashMap<>();
@@ -267,6 +423,66 @@ final class CopyInputsTest {
         .allMatch(start -> start.copyExchanges().isEmpty());
   }
 
+  private void startOtherJobOnEveryWorker() {
+    DistributedPlan plan =
+        new DistributedPlan(
+            List.of(new Stage(0, ScriptedCluster.createScan(0), List.of(), 1, false)),
+            new EvaluationContext(0, 0, "UTC", "user"));
+    Map<Integer, List<Split>> splits =
+        Map.of(0, ScriptedCluster.createFiles("other", 40, 4_000_000));
+    scheduler.submitJob(
+        new JobSpec("other", WorkloadClass.BATCH, new JobPlan(plan, splits, Map.of(), 1), null));
+    assertThat(workers)
+        .allMatch(worker -> worker.inbox.stream().anyMatch(StartTasks.class::isInstance));
+    workers.forEach(worker -> worker.inbox.clear());
+  }
+
+  private void slowDownFirstWorker() {
+    long elapsedNanos = 10_000_000_000L;
+    for (SimulatedWorker worker : workers) {
+      long cpuNanos = worker == workers.getFirst() ? elapsedNanos / 5 : elapsedNanos;
+      sendHeartbeat(
+          worker,
+          new ClassUsage(
+              Map.of(WorkloadClass.BATCH, cpuNanos),
+              elapsedNanos,
+              Map.of(),
+              Map.of(),
+              Map.of(),
+              Map.of()));
+    }
+    scheduler.handleTick();
+  }
+
+  /** Only a running query probes workers. */
+  private void suspectFirstWorker() {
+    RunningJob job = submitJob(BASE_FILE);
+    runTicksWithoutFirstWorker(4);
+    job.release();
+    workers.forEach(worker -> worker.inbox.clear());
+  }
+
+  private void runTicksWithoutFirstWorker(int tickCount) {
+    runTicks(workers.subList(1, WORKER_COUNT), tickCount);
+  }
+
+  private void runTicks(List<SimulatedWorker> answeringWorkers, int tickCount) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      answeringWorkers.forEach(worker -> sendHeartbeat(worker, ClassUsage.NONE));
+      scheduler.handleTick();
+    }
+  }
+
+  private void sendHeartbeat(SimulatedWorker worker, ClassUsage usage) {
+    scheduler.handleReport(
+        worker.identity,
+        new WorkerMessage.Heartbeat(0, 0, 0, 1, usage, 0, false, List.of(), List.of(), 0));
+  }
+
+  private void assertNoTaskHasStarted() {
+    assertThat(workers).flatMap(worker -> worker.inbox).noneMatch(StartTasks.class::isInstance);
+  }
+
   private void loseWorker(int index) {
     scheduler.onWorkerLost(workers.get(index).identity);
   }
@@ -276,9 +492,13 @@ final class CopyInputsTest {
   }
 
   private static CopyPart createPart(String path) {
+    return createPart(path, 1000);
+  }
+
+  private static CopyPart createPart(String path, long rowCount) {
     FileId file = FileIds.computeId(((Split.File) createSplit(path)).file());
     return new CopyPart(
-        path, 0, "parcels", List.of(), List.of(), null, PARTITION_COUNT, List.of(file), 1000);
+        path, 0, "parcels", List.of(), List.of(), null, PARTITION_COUNT, List.of(file), rowCount);
   }
 
   private void reportBuckets(int workerIndex, Integer... buckets) {

@@ -172,7 +172,7 @@ final class ScriptedCluster {
 
   void claimShards(StartedTask task) {
     int grantCount = task.grants().size();
-    sendReport(task.worker(), new WorkerMessage.ClaimShards(task.assignment().attempt()));
+    sendReport(task.worker(), new WorkerMessage.ClaimShards(task.assignment().attempt(), 0));
     runMailboxes();
     assertThat(task.grants()).hasSize(grantCount + 1);
   }

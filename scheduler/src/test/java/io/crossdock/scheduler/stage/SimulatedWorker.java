@@ -278,7 +278,7 @@ final class SimulatedWorker extends StubWorker {
           stages.remove(finish.jobId() + "/" + finish.stageId());
       case MasterMessage.ReleaseStage release ->
           releaseOutputs(release.jobId(), AttemptId.getStagePrefix(release.stageId()));
-      case MasterMessage.SuspectPeers _ -> {}
+      case MasterMessage.SuspectPeers _, MasterMessage.SetRemainingWork _ -> {}
       case MasterMessage.ReleaseJob release -> releaseJob(release.jobId());
       default -> throw new AssertionError("unexpected message " + message);
     }
@@ -340,7 +340,7 @@ final class SimulatedWorker extends StubWorker {
       failAttempt(attempt, FailureKind.WORKER_ERROR, null);
     } else if (!task.hasLastGrant) {
       task.awaitsGrant = true;
-      outbox.add(new WorkerMessage.ClaimShards(attempt));
+      outbox.add(new WorkerMessage.ClaimShards(attempt, 0));
     } else if (readInputs(attempt, task)) {
       running.remove(attempt);
       finishAttempt(attempt, task);

@@ -15,6 +15,7 @@ import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskCommit;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,7 +32,7 @@ final class TimedAttempt {
   private static final double STORED_BYTES_PER_ROW = 3;
   private static final double READ_AHEAD_ROW_COUNT = 250_000;
   private static final double GROUP_BYTES = 300;
-  private static final double EPSILON_SECONDS = 1e-9;
+  static final double EPSILON_SECONDS = 1e-9;
 
   /** A stage on one worker, with the commits of its only input in the order of their arrival. */
   static final class Deployment {
@@ -105,6 +106,10 @@ final class TimedAttempt {
 
   AttemptId getId() {
     return assignment.attempt();
+  }
+
+  WorkloadClass getWorkloadClass() {
+    return stage.message.workloadClass();
   }
 
   int getDriverCount() {
@@ -191,7 +196,7 @@ final class TimedAttempt {
     cpuSeconds += seconds;
     if (claimThresholdSeconds >= 0 && getSecondsToNextEvent() <= EPSILON_SECONDS) {
       claimThresholdSeconds = -1;
-      worker.sendReport(new WorkerMessage.ClaimShards(getId()));
+      worker.sendReport(new WorkerMessage.ClaimShards(getId(), worker.toTaskNanos(cpuSeconds)));
     }
     if (remainingSeconds > EPSILON_SECONDS || !hasAllInput()) {
       return false;
@@ -223,7 +228,7 @@ final class TimedAttempt {
                 1,
                 (long) byteCount,
                 0,
-                (long) (1e9 * cpuSeconds),
+                worker.toTaskNanos(cpuSeconds),
                 0,
                 (long) (1e9 * (now - startTime)))));
     return true;

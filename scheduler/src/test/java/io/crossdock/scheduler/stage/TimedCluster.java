@@ -16,6 +16,9 @@ import io.crossdock.plan.scan.SplitBlock;
 import io.crossdock.plan.scan.SplitSelection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.scheduler.admission.ClusterBudget;
+import io.crossdock.scheduler.admission.DemandQueue;
+import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.placement.ShardAssigner;
 import io.crossdock.scheduler.placement.ShardHolder;
 import io.crossdock.vector.WorkloadClass;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Runs the real scheduler in simulated time, on {@link TimedWorker}s. One seed determines a run.
@@ -39,6 +43,7 @@ final class TimedCluster {
   private static final int ROW_GROUPS_PER_SPLIT = 8;
   private static final int SPLITS_PER_FILE = 4;
   private static final int SPLITS_PER_BLOCK = 400;
+  private static final int MEMORY_BYTES_PER_ROW = 16;
   private static final double DETECTION_SECONDS = 0.05;
   private static final double TIMEOUT_SECONDS = 600;
 
@@ -63,6 +68,7 @@ final class TimedCluster {
   private final int coreCount;
   private final List<SplitBlock> table = new ArrayList<>();
   private int runningQueryCount;
+  private final DemandQueue admission = new DemandQueue(events::getNanos);
 
   TimedCluster(long seed, int workerCount, int coreCount, long rowsPerCore, long rowsPerSplit) {
     random = new Random(seed);
@@ -174,6 +180,35 @@ final class TimedCluster {
   }
 
   TimedQuery submitQuery(QueryModel model) {
+    return submitJob(model, WorkloadClass.INTERACTIVE, () -> {});
+  }
+
+  /** Runs {@code model} as a batch job, back to back, and adds each run to {@code runs}. */
+  void repeatBatchJob(QueryModel model, List<TimedQuery> runs) {
+    runs.add(submitJob(model, WorkloadClass.BATCH, () -> repeatBatchJob(model, runs)));
+  }
+
+  /** Gives every fourth worker the work of a checkpoint, every 2 s. */
+  void startCheckpoints(double seconds) {
+    events.scheduleRepeatedly(
+        0,
+        2,
+        () -> {
+          for (int index = 0; index < workers.size(); index += 4) {
+            workers.get(index).startCheckpoint(seconds);
+          }
+        });
+  }
+
+  /** Makes the queries that shuffle wait for a part of {@code bytesPerCore}. */
+  void limitMemory(long bytesPerCore) {
+    long totalCoreCount = (long) workers.size() * coreCount;
+    ClusterBudget budget = new ClusterBudget(totalCoreCount, totalCoreCount * bytesPerCore, 0, 0);
+    events.scheduleRepeatedly(0, 0.25, () -> admission.updateClusterState(budget, List.of()));
+  }
+
+  private TimedQuery submitJob(
+      QueryModel model, WorkloadClass workloadClass, Runnable endListener) {
     ScanInput input = selectSplits(model.tableFraction());
     List<Stage> stages = new ArrayList<>();
     int partitionCount = model.shuffleBytesPerRow() == 0 ? 1 : SHUFFLE_PARTITION_COUNT;
@@ -194,21 +229,39 @@ final class TimedCluster {
     String jobId = "query-" + queries.size();
     TimedQuery query = new TimedQuery(model, events.getSeconds(), input.estimateRowCount());
     queries.put(jobId, query);
-    runningQueryCount++;
+    runningQueryCount += workloadClass == WorkloadClass.INTERACTIVE ? 1 : 0;
     DistributedPlan plan = new DistributedPlan(stages, new EvaluationContext(0, 0, "UTC", "user"));
+    JobSpec spec =
+        new JobSpec(
+            jobId, workloadClass, new JobPlan(plan, Map.of(0, input), Map.of(), 1, 0), null);
+    long memoryBytes = partitionCount == 1 ? 0 : MEMORY_BYTES_PER_ROW * query.expectedRowCount;
+    DemandQueue.Permit permit =
+        admission.requestPermit(
+            "user", new JobDemand(workloadClass, memoryBytes, query.expectedRowCount, 0));
+    Runnable releaser =
+        () -> {
+          runningQueryCount -= workloadClass == WorkloadClass.INTERACTIVE ? 1 : 0;
+          permit.close();
+          endListener.run();
+        };
+    permit
+        .getAdmission()
+        .thenRun(() -> events.scheduleAfter(0, () -> startJob(spec, query, releaser)));
+    return query;
+  }
+
+  private void startJob(JobSpec spec, TimedQuery query, Runnable endListener) {
     long startNanos = getCpuNanos();
-    RunningJob job =
-        scheduler.submitJob(
-            new JobSpec(
-                jobId,
-                WorkloadClass.INTERACTIVE,
-                new JobPlan(plan, Map.of(0, input), Map.of(), 1, 0),
-                null));
+    RunningJob job = scheduler.submitJob(spec);
     CompletableFuture<Optional<SegmentRef>> output = job.requestNextOutput(false);
     masterCpuNanos += getCpuNanos() - startNanos;
     output.whenComplete((_, _) ->
-        events.scheduleAfter(0, () -> finishQuery(query, job, output.join().orElseThrow())));
-    return query;
+        events.scheduleAfter(
+            0,
+            () -> {
+              finishQuery(query, job, output.join().orElseThrow());
+              endListener.run();
+            }));
   }
 
   private void finishQuery(TimedQuery query, RunningJob job, SegmentRef result) {
@@ -217,7 +270,7 @@ final class TimedCluster {
         .isEqualTo(query.expectedRowCount);
     query.latency = events.getSeconds() - query.submitTime;
     query.counters = job.getCounters();
-    runningQueryCount--;
+
     job.release();
   }
 
@@ -234,12 +287,17 @@ final class TimedCluster {
 
   /** Submits the mix with Poisson arrivals, and returns its queries when they have finished. */
   List<TimedQuery> runMix(double queriesPerSecond, double durationSeconds) {
+    return runMix(QueryModel::drawFromMix, queriesPerSecond, durationSeconds);
+  }
+
+  List<TimedQuery> runMix(
+      Function<Random, QueryModel> mix, double queriesPerSecond, double durationSeconds) {
     Random arrivals = new Random(random.nextLong());
     List<TimedQuery> submitted = new ArrayList<>();
     for (double time = 0;
         time < durationSeconds;
         time += arrivals.nextExponential() / queriesPerSecond) {
-      QueryModel model = QueryModel.drawFromMix(arrivals);
+      QueryModel model = mix.apply(arrivals);
       events.scheduleAfter(time, () -> submitted.add(submitQuery(model)));
     }
     events.runUntil(() -> false, durationSeconds);

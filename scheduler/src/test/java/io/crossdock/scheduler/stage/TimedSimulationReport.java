@@ -24,6 +24,10 @@ final class TimedSimulationReport {
         case "thousand" -> printMix("1000 x 1", 1000, 1, 7_000_000, 2);
         case "cores" -> printMix("200 x 32", 200, 32, 10_000_000, 1);
         case "thousand-cores" -> printMix("1000 x 32", 1000, 32, 2_000_000, 1);
+        case "trial" -> printMainJob(8, 1, 1);
+        case "faster" -> printMainJob(8, 0.5, 1);
+        case "cold" -> printMainJob(8, 1, 3.5);
+        case "trial-40" -> printMainJob(40, 1, 1);
         case "master" -> printMasterCosts();
         case "slow" -> {
           for (int slowCount : List.of(1, 25)) {
@@ -35,6 +39,36 @@ final class TimedSimulationReport {
         default -> throw new IllegalArgumentException("unknown table " + name);
       }
     }
+  }
+
+  /** Runs the freight mix beside checkpoints and the nightly join. */
+  private static void printMainJob(int workerCount, double costFactor, double joinFactor) {
+    List<TimedQuery> queries = new ArrayList<>();
+    List<TimedQuery> batchRuns = new ArrayList<>();
+    for (long seed = 1; seed <= 160 / workerCount; seed++) {
+      TimedCluster cluster = new TimedCluster(seed, workerCount, 1, 170_000_000, 1 << 20);
+      cluster.useSharedMachines();
+      cluster.startCheckpoints(0.6);
+      cluster.limitMemory(800 << 20);
+      cluster.repeatBatchJob(QueryModel.NIGHTLY_JOIN, batchRuns);
+      queries.addAll(
+          cluster.runMix(
+              random -> QueryModel.drawFromFreightMix(random, costFactor, joinFactor), 0.5, 600));
+    }
+    System.out.printf(
+        "%d workers, costs x %.1f, joins x %.1f:", workerCount, costFactor, joinFactor);
+    for (String prefix : List.of("", "short", "medium", "heavy")) {
+      List<TimedQuery> selected =
+          queries.stream().filter(query -> query.model.name().startsWith(prefix)).toList();
+      System.out.printf(
+          " %s p50 %.2f, p95 %.2f;",
+          prefix,
+          TimedCluster.findLatency(selected, 0.5),
+          TimedCluster.findLatency(selected, 0.95));
+    }
+    System.out.printf(
+        " nightly join %.0f s%n",
+        TimedCluster.findLatency(batchRuns.stream().filter(TimedQuery::isFinished).toList(), 0.5));
   }
 
   /** Scans 260,000 splits on 200 workers of 32 cores. */

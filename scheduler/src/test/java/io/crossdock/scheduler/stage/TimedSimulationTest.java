@@ -105,6 +105,22 @@ final class TimedSimulationTest {
   }
 
   @Test
+  void heavyQueriesThatArriveTogetherEndInTurnAndMediumOnesPassThem() {
+    TimedCluster cluster = createCluster(20, 8);
+    QueryModel heavy = new QueryModel("heavy", 1, 150, 0);
+    double heavyLatency = cluster.runQuery(heavy).latency;
+    double mediumLatency = cluster.runQuery(QueryModel.MEDIUM).latency;
+    List<TimedQuery> queries = Stream.generate(() -> cluster.submitQuery(heavy)).limit(5).toList();
+    cluster.events.runUntil(() -> false, 2 * heavyLatency);
+    TimedQuery medium = cluster.runQuery(QueryModel.MEDIUM);
+
+    // With equal shares of the cores, each would take five times as long as alone.
+    assertThat(TimedCluster.findLatency(queries, 0.2)).isLessThan(2.2 * heavyLatency);
+    assertThat(TimedCluster.findLatency(queries, 0.5)).isLessThan(3.8 * heavyLatency);
+    assertThat(medium.latency).isLessThan(2 * mediumLatency);
+  }
+
+  @Test
   void secondScanSendsNoSplits() {
     TimedCluster cluster = new TimedCluster(19, 20, 8, ROWS_PER_CORE, ROWS_PER_SPLIT);
     cluster.measuresMaster = true;

@@ -1,6 +1,10 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import io.crossdock.exchange.SegmentId;
+import io.crossdock.execution.scheduler.CpuScheduler;
+import io.crossdock.execution.scheduler.RunQueue;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterMessage;
@@ -12,17 +16,20 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.WorkloadClass;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A worker whose attempts take simulated time. Its cores serve streams first, then peers' requests,
- * and then the job with the least attained time, in quanta.
+ * A worker whose attempts take simulated time. Its cores serve peers' requests, and run quanta in
+ * the order of the real {@link RunQueue}.
  */
 final class TimedWorker extends StubWorker {
   private static final double QUANTUM_SECONDS = 0.005;
@@ -36,6 +43,12 @@ final class TimedWorker extends StubWorker {
 
   static final double SECONDS_PER_REQUEST = 0.0003;
 
+  /** The part of an attempt's core time that is its own CPU time, and not that of other threads. */
+  private static final double TASK_CPU_FRACTION = 0.6;
+
+  /** One thread of {@code attempt}, or of a stream's checkpoint if that is null. */
+  private record Driver(RunQueue.Job job, @Nullable TimedAttempt attempt) {}
+
   /** The relative speed of a core that is not stolen. */
   double processorSpeed = 1;
 
@@ -48,10 +61,13 @@ final class TimedWorker extends StubWorker {
   final TimedCluster cluster;
   private final Map<String, TimedAttempt.Deployment> stages = new HashMap<>();
   private final Map<AttemptId, TimedAttempt> attempts = new LinkedHashMap<>();
-  private final Map<String, Double> attainedSecondsByJob = new HashMap<>();
+  private final Map<String, RunQueue.Job> jobs = new HashMap<>();
+  private final RunQueue.Job streamJob = new RunQueue.Job(WorkloadClass.STREAM);
+  private final RunQueue<Driver> runQueue;
   private final Set<SegmentId> segments = new HashSet<>();
   private final StubSplitCache splitCache = new StubSplitCache();
   private double requestSeconds;
+  private double checkpointSeconds;
   private double queryCpuSeconds;
   private double streamCpuSeconds;
   private double quantumSeconds;
@@ -63,6 +79,8 @@ final class TimedWorker extends StubWorker {
   TimedWorker(TimedCluster cluster, int number, int coreCount) {
     super(number, coreCount, (long) coreCount << 31);
     this.cluster = cluster;
+    runQueue =
+        new RunQueue<>(coreCount, CpuScheduler.DEFAULT_BATCH_SHARE, cluster.events::getNanos);
     cluster.events.scheduleRepeatedly(
         cluster.random.nextDouble(HEARTBEAT_SECONDS), HEARTBEAT_SECONDS, this::sendHeartbeat);
   }
@@ -144,12 +162,26 @@ final class TimedWorker extends StubWorker {
       case MasterMessage.ReleaseJob release -> {
         attempts.keySet().removeIf(id -> id.jobId().equals(release.jobId()));
         stages.keySet().removeIf(key -> key.startsWith(release.jobId() + "/"));
-        attainedSecondsByJob.remove(release.jobId());
+        jobs.remove(release.jobId());
       }
+      case MasterMessage.SetRemainingWork work ->
+          Optional.ofNullable(jobs.get(work.jobId()))
+              .ifPresent(job -> runQueue.setRemainingWork(job, work.nanosPerCore()));
       case MasterMessage.Probe _ -> sendReport(new WorkerMessage.ProbeReply());
       default -> {}
     }
     startQuantum();
+  }
+
+  /** Adds {@code seconds} of work for one core in the class of streams. */
+  void startCheckpoint(double seconds) {
+    checkpointSeconds += seconds;
+    startQuantum();
+  }
+
+  /** Returns the CPU time that a task is charged for {@code workSeconds}. */
+  long toTaskNanos(double workSeconds) {
+    return (long) (1e9 * workSeconds * TASK_CPU_FRACTION / processorSpeed);
   }
 
   boolean hasSegment(SegmentId id) {
@@ -189,28 +221,23 @@ final class TimedWorker extends StubWorker {
       return;
     }
     double speed = processorSpeed * (1 - stolenFraction) * (1 - streamFraction);
-    List<TimedAttempt> runnable =
-        attempts.values().stream()
-            .filter(TimedAttempt::takeInput)
-            .sorted(
-                Comparator.comparingDouble(
-                    attempt -> attainedSecondsByJob.getOrDefault(attempt.getId().jobId(), 0.0)))
-            .toList();
+    List<Driver> runnable = listRunnableDrivers();
     if (runnable.isEmpty() && requestSeconds == 0) {
       return;
     }
     int coreCount = identity.coreCount();
-    // The cores that each attempt gets, and the time until the first has no input.
-    Map<TimedAttempt, Integer> coreCounts = new LinkedHashMap<>();
+    // The cores that each driver's attempt gets, and the time until the first has no input.
+    Multiset<Driver> running = LinkedHashMultiset.create();
+    runnable.forEach(driver -> runQueue.addTask(driver.job(), driver, false));
+    while (running.size() < Math.min(coreCount, runnable.size())) {
+      running.add(runQueue.pollTask(false));
+    }
     double duration = QUANTUM_SECONDS;
-    int freeCount = coreCount;
-    for (TimedAttempt attempt : runnable) {
-      int count = Math.min(freeCount, attempt.getDriverCount());
-      if (count > 0) {
-        coreCounts.put(attempt, count);
-        freeCount -= count;
-        duration = Math.min(duration, attempt.getSecondsToNextEvent() / count / speed);
-      }
+    int freeCount = coreCount - running.size();
+    for (Driver driver : running.elementSet()) {
+      double seconds =
+          driver.attempt() == null ? checkpointSeconds : driver.attempt().getSecondsToNextEvent();
+      duration = Math.min(duration, seconds / running.count(driver) / speed);
     }
     // Requests take idle cores, and then at most as much time as the attempts.
     double idleSeconds = Math.min(requestSeconds, duration * freeCount * speed);
@@ -222,21 +249,44 @@ final class TimedWorker extends StubWorker {
     isInQuantum = true;
     cluster.events.scheduleAfter(
         duration + preemptedSeconds / coreCount / speed,
-        () -> finishQuantum(coreCounts, workSeconds));
+        () -> finishQuantum(runnable, running, workSeconds));
   }
 
-  private void finishQuantum(Map<TimedAttempt, Integer> coreCounts, double workSeconds) {
+  private List<Driver> listRunnableDrivers() {
+    List<Driver> drivers = new ArrayList<>();
+    if (checkpointSeconds > TimedAttempt.EPSILON_SECONDS) {
+      drivers.add(new Driver(streamJob, null));
+    }
+    for (TimedAttempt attempt : attempts.values()) {
+      if (attempt.takeInput()) {
+        RunQueue.Job job =
+            jobs.computeIfAbsent(
+                attempt.getId().jobId(), _ -> new RunQueue.Job(attempt.getWorkloadClass()));
+        drivers.addAll(Collections.nCopies(attempt.getDriverCount(), new Driver(job, attempt)));
+      }
+    }
+    return drivers;
+  }
+
+  private void finishQuantum(List<Driver> runnable, Multiset<Driver> running, double workSeconds) {
     isInQuantum = false;
-    coreCounts.forEach((attempt, count) -> {
-      queryCpuSeconds += count * workSeconds / processorSpeed;
-      quantumSeconds += count * workSeconds / processorSpeed / (1 - stolenFraction);
-      if (isAlive && attempts.containsKey(attempt.getId())) {
-        attainedSecondsByJob.merge(attempt.getId().jobId(), count * workSeconds, Double::sum);
-        if (attempt.advanceWork(count * workSeconds)) {
+    running.forEach(driver -> runQueue.addTask(driver.job(), driver, true));
+    running.forEachEntry((driver, count) -> {
+      double seconds = count * workSeconds;
+      runQueue.chargeQuantum(driver.job(), toTaskNanos(seconds));
+      quantumSeconds += seconds / processorSpeed / (1 - stolenFraction);
+      TimedAttempt attempt = driver.attempt();
+      if (attempt == null) {
+        checkpointSeconds -= seconds;
+        streamCpuSeconds += seconds / processorSpeed;
+      } else {
+        queryCpuSeconds += seconds / processorSpeed;
+        if (isAlive && attempts.containsKey(attempt.getId()) && attempt.advanceWork(seconds)) {
           attempts.remove(attempt.getId());
         }
       }
     });
+    runnable.forEach(driver -> runQueue.removeTask(driver.job(), driver));
     startQuantum();
   }
 }

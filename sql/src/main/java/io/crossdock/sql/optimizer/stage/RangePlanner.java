@@ -91,7 +91,9 @@ final class RangePlanner {
               new CostModel.InputSize(
                   countRows(bounds),
                   CardinalityEstimator.getRowBytes(
-                      scanKey.scan().columns().stream().map(PlanNode.ScanColumn::column).toList())));
+                      scanKey.scan().columns().stream()
+                          .map(PlanNode.ScanColumn::column)
+                          .toList())));
       keys.put(scanKey.scan().scanId(), scanKey.key());
     }
     List<KeyBounds> files = filesByScan.stream().flatMap(List::stream).toList();
