@@ -67,6 +67,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Splits that queries and workers share](shared-split-blocks.md)
 - [A timed simulation of the scheduler](timed-simulation.md)
 - [Replicas claim work](claims.md)
+- [The job with the least remaining work runs first](remaining-work.md)
 - [Skewed joins](skewed-joins.md)
 
 ## Network, disks and caches

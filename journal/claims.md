@@ -80,9 +80,21 @@ Avoidance was as fast once it had reacted, or faster. Claims gain in the first q
 - Each claimed bucket of a projection at first sent its own request to every producer of the shuffled rows: 40 times as many as an ordinary shuffle, by calculation. A request can now name several partitions
   that are not adjacent, and a grant grows with the number of producers.
 - In a trial on 8 machines, 16 long claiming tasks filled a worker's slots, and lookups waited for up to a minute. The simulation has no slots, so it had not shown this.
-  There, admission also delayed medium queries by 19 s for "uncached" files that the load had stored. Its budget now follows the stores' counters; that gain has not been measured.
+  There, admission also delayed medium queries by 19 s for "uncached" files that the load had stored. That budget has been [deleted](remaining-work.md).
 - With an eighth of the workers slow, some shards have two slow replicas. Letting a late worker run those first gained little: 1.50 to 1.44 times, together with smaller minimum grants.
   A third worker could read them from a replica, but on these machines a transferred row costs 3.5 times a local one.
+
+## Buckets stay on their holders
+
+In the trial after the restart, one q14 shuffled both tables although no worker had failed, and took 28 s instead of 3. Reading the scheduler gave a path to that, which tests then reproduced; the trial's logs could not confirm it.
+A worker that pauses for 300 ms is suspected, and its peers stop asking it. Its buckets without a second replica then went to any worker, which missed them, and was given the task again.
+A miss that no report explains shuffles the whole part, and the third miss all parts.
+
+- Such a bucket now waits until its holder answers or is lost. A late task is not repeated if only its own worker has one of its buckets.
+- A peer's miss moves the task to the holder, without a scan.
+- A fixed task, such as one of the nightly join, goes to a worker without its buckets only if that is idle or no holder is available. Any worker with a free slot took it after 1 s.
+
+The gains have not been measured.
 
 ## Not done
 
