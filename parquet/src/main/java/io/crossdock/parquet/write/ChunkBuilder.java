@@ -7,6 +7,7 @@ import io.crossdock.parquet.format.PlainValues;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.encoding.ByteSink;
+import io.crossdock.vector.encoding.ZstdCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -34,7 +35,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Compresses and frames the pages of one column chunk, and collects their metadata. */
 final class ChunkBuilder {
-  /** A chunk of numbers is compressed only if that leaves at most this share of its first page. */
+  /**
+   * A chunk of numbers is compressed only if that leaves at most this share of its first page, and
+   * a page of dictionary indexes only if that leaves this share of itself.
+   */
   private static final double MAX_COMPRESSED_RATIO = 0.75;
 
   /** A complete chunk. The offsets in its metadata are those of the file. */
@@ -88,6 +92,13 @@ final class ChunkBuilder {
         codec = CompressionCodec.UNCOMPRESSED;
         body = buffers.rawPage;
       }
+    }
+    if (codec == CompressionCodec.ZSTD
+        && encoding == Encoding.RLE_DICTIONARY
+        && body.getSize() > MAX_COMPRESSED_RATIO * buffers.rawPage.getSize()) {
+      // The chunk keeps its codec for the dictionary, and for pages that follow if that gets full.
+      body.clear();
+      ZstdCodec.storeBytes(buffers.rawPage.getBytes(), 0, buffers.rawPage.getSize(), body);
     }
     int offset = dataPages.getSize();
     writePage(
