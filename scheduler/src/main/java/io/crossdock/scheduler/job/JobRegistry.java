@@ -312,7 +312,7 @@ public final class JobRegistry {
         LOGGER.info(
             "Job {} of user {} succeeded after {} ms", jobId, userName, summary.elapsedMs());
       } else if (plan != null) {
-        demandEstimator.recordScans(plan);
+
         recentQueries.addQuery(plan, summary.counters().cpuMs());
       }
       synchronized (history) {
@@ -345,7 +345,7 @@ public final class JobRegistry {
   }
 
   private final AdmissionController admission;
-  private final DemandEstimator demandEstimator = new DemandEstimator();
+
   private final DemandQueue demandQueue;
   private final QueryScheduler scheduler;
   private final RecentQueries recentQueries;
@@ -451,8 +451,7 @@ public final class JobRegistry {
       JobPlan plan, WorkloadClass workloadClass, String userName) {
     return demandQueue.requestPermit(
         userName,
-        demandEstimator
-            .estimateDemand(plan, workloadClass)
+        DemandEstimator.estimateDemand(plan, workloadClass)
             .withGroupName(admission.resolveGroup(userName).name()));
   }
 
