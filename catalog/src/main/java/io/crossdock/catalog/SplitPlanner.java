@@ -33,9 +33,7 @@ final class SplitPlanner {
   /** Up to this size, which is 262,144 full row groups, a table has a split for each row group. */
   private static final long MAX_ROWS_FOR_SINGLE_ROW_GROUPS = 1L << 35;
 
-  /**
-   * Each step moves most row groups of a growing table to other shards, so steps are rare.
-   */
+  /** Each step moves most row groups of a growing table to other shards, so steps are rare. */
   private static final int SPLIT_GROWTH_FACTOR = 8;
 
   private static final int MAX_ROW_GROUPS_PER_SPLIT = 512;
@@ -50,9 +48,7 @@ final class SplitPlanner {
     rowGroupsPerSplit = getRowGroupsPerSplit(table.getMetadata());
   }
 
-  /**
-   * Depends on the table and not on the scan, because a split's offset selects its shard.
-   */
+  /** Depends on the table and not on the scan, because a split's offset selects its shard. */
   static int getRowGroupsPerSplit(TableMetadata metadata) {
     Snapshot snapshot = metadata.currentSnapshot();
     long rowCount =

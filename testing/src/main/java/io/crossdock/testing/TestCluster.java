@@ -144,7 +144,8 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
   /** Polls the process, because each {@code cluster status} costs over a second of CPU time. */
   public void waitUntilStopped(String name) throws Exception {
     Optional<ProcessHandle> process = cluster.getNode(name).findProcess();
-    waitUntil(name + " has exited", () -> process.flatMap(handle -> handle.info().command()).isEmpty());
+    waitUntil(
+        name + " has exited", () -> process.flatMap(handle -> handle.info().command()).isEmpty());
   }
 
   public Path getDataDirectory(String nodeName) {

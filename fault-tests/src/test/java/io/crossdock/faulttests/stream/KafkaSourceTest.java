@@ -37,8 +37,7 @@ class KafkaSourceTest {
       TestCluster cluster = fixture.getCluster();
       cluster.killNode("broker-1");
       List<Path> partitionDirectories;
-      try (Stream<Path> paths =
-          Files.walk(cluster.getDataDirectory("broker-1"))) {
+      try (Stream<Path> paths = Files.walk(cluster.getDataDirectory("broker-1"))) {
         partitionDirectories =
             paths.filter(path -> path.endsWith("events-1") || path.endsWith("expired-0")).toList();
       }

@@ -105,8 +105,7 @@ class StagedCheckpointTest {
   private static List<String> listBatches(TestCluster cluster) {
     List<String> names = new ArrayList<>();
     for (String master : List.of("master-1", "master-2", "master-3")) {
-      Path directory =
-          cluster.getDataDirectory(master);
+      Path directory = cluster.getDataDirectory(master);
       String[] found = directory.resolve("staged").toFile().list();
       names.addAll(found == null ? List.of() : List.of(found));
     }

@@ -89,8 +89,7 @@ class StateRewriteTest {
         "PAUSE JOB rescaled; ALTER MATERIALIZED VIEW rescaled SET (parallelism = 3)");
     String jobId =
         fixture.queryRows("SELECT job_id FROM system.streams WHERE name = 'rescaled'").getFirst();
-    Path localSegments =
-        fixture.getCluster().getDataDirectory("worker-1").resolve("segments");
+    Path localSegments = fixture.getCluster().getDataDirectory("worker-1").resolve("segments");
     TestCluster.waitUntil(
         "the worker has no copy of the state",
         () -> {

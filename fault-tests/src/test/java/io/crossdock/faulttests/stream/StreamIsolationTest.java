@@ -102,8 +102,7 @@ class StreamIsolationTest {
   private static void startBrokerWithoutPartition(String partitionName) throws Exception {
     TestCluster cluster = fixture.getCluster();
     Path partitionDirectory;
-    try (Stream<Path> paths =
-        Files.walk(cluster.getDataDirectory("broker-1"))) {
+    try (Stream<Path> paths = Files.walk(cluster.getDataDirectory("broker-1"))) {
       partitionDirectory =
           paths.filter(path -> path.endsWith(partitionName)).findFirst().orElseThrow();
     }

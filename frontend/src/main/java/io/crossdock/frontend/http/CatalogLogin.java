@@ -50,7 +50,7 @@ final class CatalogLogin {
 
   /** A directory does not report a change of a password, so each request binds again. */
   private boolean needsCredentials(String userName) {
-    return sessionFactory.findDirectory(userName).isPresent() ;
+    return sessionFactory.findDirectory(userName).isPresent();
   }
 
   private Optional<String> verifyPassword(String clientAddress, @Nullable String authorization) {

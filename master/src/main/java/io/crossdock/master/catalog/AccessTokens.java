@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.plan.SecretCipher;
-import io.crossdock.rpc.VersionRange;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,8 +47,6 @@ public final class AccessTokens {
     this.metadataReader = metadataReader;
   }
 
-  
-
   /** Returns a token for an authenticated user; empty if that role cannot log in. */
   public Optional<String> issueToken(Claims claims, Instant now) {
     String payload =
@@ -75,7 +71,7 @@ public final class AccessTokens {
     }
     String userName = new String(HexFormat.of().parseHex(parts.group(2)), UTF_8);
     // A directory user got such a token from an earlier release, and can have left the directory.
-    if (parts.group(4) == null  && !hasPassword(userName)) {
+    if (parts.group(4) == null && !hasPassword(userName)) {
       return Optional.empty();
     }
     return signToken(userName, parts.group(1))

@@ -7,7 +7,6 @@ import io.crossdock.master.catalog.ClientTableState.Outcome;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Response;
 import io.crossdock.rpc.Transport;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.membership.MasterGroup;
 import io.crossdock.sql.QualifiedName;
 import java.time.Duration;
@@ -53,7 +52,6 @@ final class ClientReads {
         new RecordClientEvent(new Key(client.userName(), client.sessionId(), name), event);
     List<CompletableFuture<Outcome>> replies =
         masters.getPeerConnections().stream()
-            
             .map(peer ->
                 peer.request(Lane.CONTROL, message, Outcome.class, PEER_TIMEOUT)
                     .thenApply(Response::message)

@@ -21,7 +21,6 @@ import io.crossdock.master.statement.ddl.TableReplacement;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metadata.Cancellation;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
@@ -39,7 +38,6 @@ import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.metastore.transaction.TableCommit;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
@@ -412,11 +410,7 @@ final class ExternalCommit {
         }
       }
       view.put(
-          isAppend
-              ? Relations.LAST_EXTERNAL_APPENDS
-              : Relations.LAST_REWRITES,
-          table.id(),
-          commit);
+          isAppend ? Relations.LAST_EXTERNAL_APPENDS : Relations.LAST_REWRITES, table.id(), commit);
     });
   }
 

@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.crossdock.metadata.Cancellation;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metastore.history.StoredErrors;
 import io.crossdock.metastore.system.SystemTable;
@@ -12,7 +11,6 @@ import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.vector.QueryException;
@@ -199,11 +197,7 @@ public final class ClusterHistory implements AutoCloseable {
             .toList();
     AtomicBoolean isLogged = new AtomicBoolean();
     transaction.setCommitExtension(attempt -> {
-      isLogged.set(
-          !events.isEmpty()
-              && auditEvents.isEnabled()
-              && attempt.hasWrites()
-              );
+      isLogged.set(!events.isEmpty() && auditEvents.isEnabled() && attempt.hasWrites());
       if (isLogged.get()) {
         events.forEach(event -> committedEvents.stageEvent(attempt, event));
       }

@@ -8,8 +8,6 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.migration.CatalogUpgrade;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.statement.query.StatementServices;
-import io.crossdock.metadata.ClusterVersion;
-import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.StoredFunction;
@@ -154,7 +152,10 @@ class ViewBindingTest {
     assertThat(runSql(session, "DROP VIEW v")).containsExactly("DROP VIEW");
   }
 
-  /** The plan is built in a loop, so only the recursions over the finished plan overflow. With 3 MB of stack, that depends on the JIT. */
+  /**
+   * The plan is built in a loop, so only the recursions over the finished plan overflow. With 3 MB
+   * of stack, that depends on the JIT.
+   */
   @Test
   void viewThatOverflowsTheStackDoesNotFailColumnChanges() {
     String creation =
@@ -352,7 +353,15 @@ class ViewBindingTest {
         .log()
         .update(transaction -> {
           StoredFunction function = transaction.get(StoredFunction.KEYSPACE, key).orElseThrow();
-          transaction.put(StoredFunction.KEYSPACE, key, new StoredFunction(function.id(), function.schemaName(), function.name(), function.ownerName(), function.definition().eraseCharacterTypes()));
+          transaction.put(
+              StoredFunction.KEYSPACE,
+              key,
+              new StoredFunction(
+                  function.id(),
+                  function.schemaName(),
+                  function.name(),
+                  function.ownerName(),
+                  function.definition().eraseCharacterTypes()));
         });
     assertThat(runSql(session, "SELECT is_kiel('KI')::text")).containsExactly("false");
     runSql(session, create);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.TableStore;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -18,7 +17,6 @@ import io.crossdock.metastore.garbage.SnapshotPins.PinnedFiles;
 import io.crossdock.metastore.warehouse.ExportUpload;
 import io.crossdock.metastore.warehouse.WarehouseLease;
 import io.crossdock.metastore.warehouse.WriteIntent;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FilePack;
 import java.io.IOException;
@@ -277,7 +275,7 @@ public final class GarbageCollector implements AutoCloseable {
 
   private void logRemainders(Map<String, Optional<Garbage>> remainders) {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    
+
     long loggedIndex =
         snapshot.get(DELETION_INDEX, DELETION_INDEX_KEY).map(DeletionIndex::value).orElse(0L);
     // With the log index, a later leader does not repeat a value whose commit has failed.

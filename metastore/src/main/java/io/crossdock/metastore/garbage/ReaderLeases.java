@@ -2,11 +2,9 @@ package io.crossdock.metastore.garbage;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
-import io.crossdock.rpc.VersionRange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,10 +74,8 @@ public final class ReaderLeases {
    */
   public void acquireLease(String metadataLocation) {
     long startNanos = ticker.read();
-    
-    Lease lease =
-        new Lease(
-            durationNanos + sharingNanos, TablePins.getKey(metadataLocation));
+
+    Lease lease = new Lease(durationNanos + sharingNanos, TablePins.getKey(metadataLocation));
     if (startNanos - sharingEndNanos.getOrDefault(lease, startNanos) >= 0) {
       String key = UUID.randomUUID().toString();
       log.update(transaction -> transaction.put(KEYSPACE, key, lease));

@@ -1,12 +1,10 @@
 package io.crossdock.metastore.garbage;
 
 import com.google.common.collect.Iterables;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import java.io.IOException;
@@ -105,8 +103,7 @@ public final class RetainedVersions {
     synchronized (this) {
       refusals = Map.copyOf(unloggedRefusals);
     }
-    if (!refusals.isEmpty()
-        ) {
+    if (!refusals.isEmpty()) {
       log.update(transaction -> putRefusals(transaction, refusals));
       synchronized (this) {
         // An equal refusal that was added meanwhile can follow the start of an attempt.

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.access.AccessControl;
@@ -12,7 +11,6 @@ import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
-import io.crossdock.rpc.VersionRange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,10 +112,9 @@ public final class SnapshotPins {
         return;
       }
       inspectedSnapshot = metadata;
-      
+
       protectsAllTables =
-          metadata.get(Role.KEYSPACE, roleName).filter(Role::isSuperuser).isPresent()
-              ;
+          metadata.get(Role.KEYSPACE, roleName).filter(Role::isSuperuser).isPresent();
       if (!protectsAllTables) {
         UsableTables.listKeys(metadata, roleName)
             .forEach(

@@ -3,12 +3,10 @@ package io.crossdock.metastore.history;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.crossdock.catalog.ConcurrentCalls;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.rpc.RecordCodec;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
@@ -77,8 +75,7 @@ public final class StoredErrors {
   /** Returns the text that the log may have for {@code error}. */
   public String storeMessage(
       MetadataView view, QueryException error, @Nullable String tableKeys, Instant startTime) {
-    if (!error.getSqlState().mayQuoteValue()
-        ) {
+    if (!error.getSqlState().mayQuoteValue()) {
       return error.getMessage();
     }
     String summary = describeState(error.getSqlState());

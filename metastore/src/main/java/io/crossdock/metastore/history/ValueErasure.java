@@ -1,7 +1,6 @@
 package io.crossdock.metastore.history;
 
 import com.google.common.base.Splitter;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
@@ -11,7 +10,6 @@ import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Stage;
-import io.crossdock.rpc.VersionRange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +38,7 @@ public record ValueErasure(Instant time) {
   private static final int MAX_TABLE_KEYS_LENGTH = 4000;
 
   public static void stageErasure(MetadataTransaction transaction, Relation table, Instant time) {
-    
+
     Stream.concat(
             Stream.of(ANY_TABLE),
             Stream.concat(

@@ -1,13 +1,11 @@
 package io.crossdock.metastore.stream;
 
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.TopicTarget;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -55,7 +53,7 @@ public final class SinkTargets {
    */
   public static void recordRename(MetadataTransaction transaction, Relation table, String newName) {
     String qualifiedName = table.withName(newName).getQualifiedName();
-    
+
     for (StreamOutput sink : transaction.list(StreamCatalog.OUTPUTS).values()) {
       if (!sink.isTableSink()) {
         continue;
@@ -79,7 +77,7 @@ public final class SinkTargets {
     transaction
         .list(StreamCatalog.DROPPED_SINKS)
         .forEach((key, dropped) -> {
-          if ( dropped.hasTarget(table.id(), table.getQualifiedName())) {
+          if (dropped.hasTarget(table.id(), table.getQualifiedName())) {
             transaction.put(
                 StreamCatalog.DROPPED_SINKS, key, dropped.withOtherTableName(qualifiedName));
           }

@@ -6,7 +6,6 @@ import io.crossdock.metastore.garbage.DeletionListener;
 import io.crossdock.protocol.DeletionProgress;
 import io.crossdock.protocol.EvictFiles;
 import io.crossdock.rpc.Lane;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.vector.memory.HeapSizes;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,12 +1,10 @@
 package io.crossdock.scheduler.membership;
 
 import com.google.common.base.Ticker;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
-import io.crossdock.rpc.VersionRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -131,7 +129,6 @@ public final class WorkerClockQuorum implements AutoCloseable {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     WorkerClocks logged = snapshot.get(KEYSPACE, KEY).orElse(new WorkerClocks(0, 0));
     if (log.isLeader()
-        
         && current.epochMillis() > 0
         && (current.workerCount() != logged.workerCount()
             || Math.abs(current.epochMillis() - logged.epochMillis()) >= RENEWAL_INTERVAL_MILLIS)) {

@@ -8,7 +8,6 @@ import io.crossdock.protocol.DeletionProgress;
 import io.crossdock.protocol.EvictFiles;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.rpc.VersionRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -110,7 +109,7 @@ final class DeletionBroadcasterTest {
             (proxy, method, arguments) ->
                 switch (method.getName()) {
                   case "send" -> messages.add(arguments[1]);
-                  
+
                   default -> System.identityHashCode(proxy);
                 });
     LiveWorker worker =

@@ -6,7 +6,6 @@ import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.system.SystemCatalog;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
@@ -22,7 +21,6 @@ import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.ScanPlanner;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.derived.DerivedScans;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.sql.QualifiedName;
@@ -307,16 +305,13 @@ public record StatementScope(
     return relation;
   }
 
-  /**
-   * Like {@link #getWritableTable}, but a deletion may also change an error table.
-   */
+  /** Like {@link #getWritableTable}, but a deletion may also change an error table. */
   public Relation getChangedTable(Statement.ChangeRows change) {
     Relation relation =
         Relations.getRelation(transaction, resolveSchema(change.table()), change.table().name());
     return relation.isErrorTable()
             && Set.of(Statement.RowAction.DELETE, Statement.RowAction.NOTHING)
                 .containsAll(change.actions())
-            
         ? relation
         : getWritableTable(change.table());
   }

@@ -2,7 +2,6 @@ package io.crossdock.master.statement.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
@@ -19,7 +18,6 @@ import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.TopicTarget;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
 import java.util.LinkedHashMap;
@@ -39,11 +37,8 @@ final class DroppedSinkRecorder {
 
   private final MetadataTransaction transaction;
 
-  
-
   DroppedSinkRecorder(MetadataTransaction transaction) {
     this.transaction = transaction;
-    
   }
 
   /**

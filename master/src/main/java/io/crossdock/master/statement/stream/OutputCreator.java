@@ -6,7 +6,6 @@ import com.google.common.collect.Maps;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.master.statement.query.ReadListener;
 import io.crossdock.master.statement.query.StatementContext;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
@@ -31,7 +30,6 @@ import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.plan.table.WriteTarget;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.QualifiedName;
@@ -115,7 +113,6 @@ final class OutputCreator {
     dependencies.add(
         transaction
             .get(ViewBinding.KEYSPACE, relation.id())
-            
             .map(binding -> binding.buildSignature(context.getEvaluationContext().timeZone()))
             .map(dependency::withViewSignature)
             .orElse(dependency));
@@ -323,10 +320,8 @@ final class OutputCreator {
   }
 
   private StreamPlan planStream(PlanNode query, StreamTarget target) {
-    return
-        new OutputPlanner(context.getScanPlanner(), getOwnerContext(), ids)
-            .planStream(query, target.enableFalls(), this::findViewInput);
-    
+    return new OutputPlanner(context.getScanPlanner(), getOwnerContext(), ids)
+        .planStream(query, target.enableFalls(), this::findViewInput);
   }
 
   private @Nullable ViewInput findViewInput(PlanNode.TableScan scan) {

@@ -1,12 +1,10 @@
 package io.crossdock.master.statement.stream;
 
 import io.crossdock.master.statement.query.StatementContext;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.RecordField;
 import io.crossdock.plan.SourceDefinition;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
@@ -52,9 +50,13 @@ final class SourceDeclarations {
       }
     }
 
-    Map<String, String> storedOptions = EventFormat.addTimeZone(EventFormat.addUnitCheck(create.options()), TimeZones.parseZone(context.getEvaluationContext().timeZone()));
-      if (!create.primaryKey().isEmpty()) {
-        storedOptions.put(SourceDefinition.ORIGIN_COLUMNS, "true"); }
+    Map<String, String> storedOptions =
+        EventFormat.addTimeZone(
+            EventFormat.addUnitCheck(create.options()),
+            TimeZones.parseZone(context.getEvaluationContext().timeZone()));
+    if (!create.primaryKey().isEmpty()) {
+      storedOptions.put(SourceDefinition.ORIGIN_COLUMNS, "true");
+    }
     SourceDefinition source =
         new SourceDefinition(
             name.toString(),

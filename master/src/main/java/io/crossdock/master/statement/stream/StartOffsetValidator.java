@@ -3,7 +3,6 @@ package io.crossdock.master.statement.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -91,10 +90,7 @@ final class StartOffsetValidator {
 
   /** Throws 55000 if the first output of a source would continue a consumer group after a gap. */
   private SourceOffsets readStartOffsets(SourceInput input) {
-    SourceOffsets start =
-        staged
-            .readStartOffsets(input.definition())
-            ;
+    SourceOffsets start = staged.readStartOffsets(input.definition());
     // A partition without a startup offset starts at its first record.
     SourceOffsets startup = StartupOptions.getOffsets(input.definition());
     if (!start.isPast(start.mergeWith(startup))) {

@@ -3,7 +3,6 @@ package io.crossdock.master.statement.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
@@ -499,10 +498,7 @@ final class StreamStatements {
     SourceOffsets offsets = StreamCatalog.getOffsets(transaction, input);
     SourceDefinition source =
         transaction.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow();
-    SourceOffsets next =
-        staged
-            .skipMissingOffsets(source, offsets)
-            ;
+    SourceOffsets next = staged.skipMissingOffsets(source, offsets);
     if (offsets.topicId() == null) {
       StreamCatalog.putStartOffsets(transaction, input, next);
       return;
