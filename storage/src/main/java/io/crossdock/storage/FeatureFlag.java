@@ -33,6 +33,9 @@ public enum FeatureFlag {
   /** Workers keep copies of table files sorted by the columns of frequent filters. */
   SORTED_COPIES,
 
+  /** Workers keep copies of the rows of a table's most frequent groups. */
+  FILTERED_COPIES,
+
   /** Workers index the columns of frequent lookups. */
   KEY_INDEXES,
 

@@ -84,7 +84,7 @@ final class TaskMorsels {
             ? null
             : new ClaimedMorsels<>(
                 grant,
-                next -> connectors.listMorsels(dividedScan.source(), listSplits(stage, next)),
+                next -> connectors.listMorsels(dividedScan, listSplits(stage, next)),
                 TaskMorsels::getWeight,
                 maxDriverCount,
                 claimSender);
@@ -104,7 +104,7 @@ final class TaskMorsels {
       for (PlanNode.TableScan scan : root.findNodes(PlanNode.TableScan.class)) {
         List<Split> splits = assignment.splits().get(scan.scanId());
         if (splits != null && !scan.isReplicated()) {
-          morselsByScanId.put(scan.scanId(), connectors.listMorsels(scan.source(), splits));
+          morselsByScanId.put(scan.scanId(), connectors.listMorsels(scan, splits));
         }
       }
     }

@@ -1,5 +1,8 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.IoClass;
@@ -15,4 +18,10 @@ public interface CopyOpener {
 
   /** A read of 0 bytes fails if the copy is unavailable. */
   BlobReader openCopy(Blob copy, IoClass ioClass) throws IOException;
+
+  /** Returns {@code morsels} with hints for the filtered copies that serve {@code scan}. */
+  default MorselSource addFilteredCopies(
+      PlanNode.TableScan scan, MorselSource morsels, EvaluationContext context) {
+    return morsels;
+  }
 }

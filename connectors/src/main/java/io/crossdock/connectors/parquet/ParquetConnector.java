@@ -99,7 +99,7 @@ public final class ParquetConnector implements Connector {
         new ScanOperator.Settings(getMinRequestCount(context), maxReadAheadBytes);
     return new ScanOperator(
         scan,
-        morsels,
+        copyOpener.addFilteredCopies(scan, morsels, context.getEvaluationContext()),
         runtimeFilters,
         context,
         new FileLoader(

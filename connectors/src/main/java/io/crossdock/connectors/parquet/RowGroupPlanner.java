@@ -94,7 +94,7 @@ final class RowGroupPlanner {
       if (match == Match.NONE || rejectsPath(step, file)) {
         return null;
       }
-      if (match == Match.SOME) {
+      if (match == Match.SOME && !file.isFilteredBy(step.getPredicate())) {
         remainingSteps.add(step);
       }
     }

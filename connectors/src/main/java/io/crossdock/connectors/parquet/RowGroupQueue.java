@@ -172,7 +172,10 @@ final class RowGroupQueue {
     }
     FileSplit split = ((Split.File) morsel.split()).file();
     Section section = Section.ofSplit(split);
-    boolean isSameFile = lastSplit != null && lastSplit.section().blob().equals(section.blob());
+    // A filtered copy has only one split of its file.
+    boolean isSameFile = lastSplit != null && lastSplit.section().blob().equals(section.blob())
+       && !(split.hint() instanceof SplitHint.FilteredCopy)
+       && !(((Split.File) lastSplit.morsel().split()).file().hint() instanceof SplitHint.FilteredCopy);
     lastSplit =
         new OpeningSplit(
             morsel,
@@ -182,16 +185,18 @@ final class RowGroupQueue {
     return true;
   }
 
-  /** Opens the sorted copy of {@code split} if it has an available one, and otherwise its file. */
+  /** Opens the copy of {@code split} if it has an available one, and otherwise its file. */
   private CompletableFuture<ScanFile> openSplit(FileSplit split, Blob key) {
-    if (!(split.hint() instanceof SplitHint.SortedCopy(String location, long sizeBytes))) {
+    SplitHint hint = split.hint();
+    if (!((hint instanceof SplitHint.FilteredCopy filtered ? filtered.file() : hint) instanceof SplitHint.SortedCopy(String location, long sizeBytes))) {
       return openFile(split, key);
     }
     Blob copy = new Blob(location, sizeBytes, 0);
+    FileSplit copySplit = FileSplit.ofFile(location, sizeBytes, 0, null).withHint(hint, split.rowCount());
     return loader
         .probeCopy(copy)
         .thenCompose(
-            _ -> openFile(FileSplit.ofFile(location, sizeBytes, split.rowCount(), null), copy))
+            _ -> openFile(copySplit, copy))
         .exceptionallyCompose(_ -> openFile(split, key));
   }
 

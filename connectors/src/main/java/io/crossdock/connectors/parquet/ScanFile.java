@@ -1,5 +1,7 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.plan.BucketFilter;
+import io.crossdock.plan.Expression;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.ColumnBounds;
@@ -75,6 +77,11 @@ final class ScanFile {
               ? null
               : field;
     }
+  }
+
+  /** Returns whether the file is a copy of only the rows that pass {@code conjunct}. */
+  boolean isFilteredBy(Expression conjunct) {
+    return key.isSortedCopy() && split.hint() instanceof SplitHint.FilteredCopy && BucketFilter.isBucketFilter(conjunct);
   }
 
   private static boolean isMetadataColumn(TableColumn column) {

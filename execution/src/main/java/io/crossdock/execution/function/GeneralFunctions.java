@@ -110,6 +110,9 @@ final class GeneralFunctions {
             "1, or error 23514 of `REPLACE WHERE` unless the condition is true.")
         .add("boolean -> bigint", _ -> GeneralFunctions::checkReplacementRows, ACCEPTS_NULL);
     table
+        .define("check_exact_group", "True, or error 22000 if the argument is true: a top-N has selected a bound instead of a group.")
+        .add("boolean -> boolean", _ -> GeneralFunctions::checkExactGroups);
+    table
         .define(
             "hash_bucket",
             "A hash of the other arguments, from 0 to below the first. Values that `GROUP BY` finds equal, NULL included, have the same bucket.")
@@ -265,6 +268,16 @@ final class GeneralFunctions {
     }
     result.reset(rowCount);
     Arrays.fill(((LongVector) result).getValues(), 0, rowCount, 1);
+  }
+
+  private static void checkExactGroups(FlatVector[] arguments, int rowCount, FlatVector result) {
+    for (int i = 0; i < rowCount; i++) {
+      if (arguments[0].getBoolean(i)) {
+        throw new QueryException(
+            SqlState.DATA_EXCEPTION, "a group that was not aggregated can be in the result");
+      }
+    }
+    Arrays.fill(Kernels.resetBooleans(result, rowCount), 0, rowCount, true);
   }
 
   private static String formatTypeName(DataType type) {

@@ -140,6 +140,7 @@ final class QueryHandlers {
               .orElseThrow(
                   () -> QueryException.createUnsupported("EXPLAIN of this kind of statement"))
               .restrictScans(planningScope);
+      replanner.allowSpeculation(query, planningScope);
       plan =
           explain.isAnalyze()
               ? replanner.distribute(
@@ -147,7 +148,7 @@ final class QueryHandlers {
                   query.logical().root(),
                   scope,
                   next -> QueryResult.resolveSplits(next.withProfiling(), scope))
-              : query.distribute(query.logical().root(), scope, false);
+              : Replanner.describePlan(query, scope);
       execution =
           () -> {
             try (QueryResult result =

@@ -72,6 +72,7 @@ final class QueryRunner {
             : PlannedQuery.planClientQuery(statement, parameters, planningScope, analysisCache);
     PlannedQuery restricted = query.restrictScans(planningScope);
     Replanner replanner = new Replanner();
+    replanner.allowSpeculation(restricted, planningScope);
     DistributedPlan plan =
         replanner.distribute(
             restricted,

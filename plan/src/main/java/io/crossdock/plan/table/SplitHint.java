@@ -12,7 +12,17 @@ public sealed interface SplitHint {
    */
   record SortedCopy(String location, long sizeBytes) implements SplitHint {
     public static final String LOCATION_PREFIX = "derived://";
+
+    public static SortedCopy ofEntry(String holderAddress, String entryId, String sourcePath, long sizeBytes) {
+      return new SortedCopy(LOCATION_PREFIX + holderAddress + "/" + entryId + "/" + sourcePath, sizeBytes);
+    }
   }
+
+  /**
+   * A Parquet file with the split's live rows that pass the scan's {@link
+   * io.crossdock.plan.BucketFilter}, in their order. Only the scanning worker sets this hint.
+   */
+  record FilteredCopy(SortedCopy file) implements SplitHint {}
 
   /**
    * The only rows of the file that can pass the scan's filter.

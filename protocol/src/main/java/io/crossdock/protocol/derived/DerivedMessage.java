@@ -1,5 +1,8 @@
 package io.crossdock.protocol.derived;
 
+import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.plan.PlanNode;
+import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.table.SplitHint;
 import java.util.List;
@@ -13,9 +16,14 @@ public sealed interface DerivedMessage {
    * Asks for an entry, which the worker builds if its budget allows. One-way.
    *
    * @param gainRatio the saving of one use, divided by the cost of the build
+   * @param filteredScan for a filtered copy, the scan of its rows
    */
-  record BuildEntry(EntrySpec spec, long rowCount, double gainRatio, EvaluationContext context)
-      implements DerivedMessage {}
+  record BuildEntry(EntrySpec spec, long rowCount, double gainRatio, EvaluationContext context, PlanNode.@Nullable TableScan filteredScan)
+      implements DerivedMessage {
+    public BuildEntry(EntrySpec spec, long rowCount, double gainRatio, EvaluationContext context) {
+      this(spec, rowCount, gainRatio, context, null);
+    }
+  }
 
   /** A request, answered by itself with the bytes as payload. It fails if the entry is missing. */
   record ReadEntry(String id, long position, int length) implements DerivedMessage {}

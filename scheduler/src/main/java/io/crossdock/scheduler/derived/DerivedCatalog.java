@@ -45,6 +45,7 @@ public final class DerivedCatalog implements AutoCloseable {
   private final MetadataLog log;
   private final PartRegistry registry;
   private final ProjectionBuilder builder;
+  private final GroupSummaries groupSummaries;
   private final Cache<ScanSource, SnapshotFiles> snapshots = createSnapshotCache();
 
   /** By table name, the index that was built last, while {@link #snapshots} has it. */
@@ -66,6 +67,7 @@ public final class DerivedCatalog implements AutoCloseable {
     builder = new ProjectionBuilder(context, this, registry);
     workers.addListener(registry);
     Transport transport = context.transport();
+    groupSummaries = new GroupSummaries(transport, peers);
     transport.registerHandler(
         EntryReport.class,
         (report, origin) -> inventory.applyReport(origin.getConnection(), report));
@@ -83,6 +85,10 @@ public final class DerivedCatalog implements AutoCloseable {
   /** Requires that the local log is current. */
   public void start() {
     registry.start();
+  }
+
+  public GroupSummaries getGroupSummaries() {
+    return groupSummaries;
   }
 
   /** Returns this master's rows of {@code system.projections}. */

@@ -184,18 +184,11 @@ public final class DerivedScans {
     for (FileSplit file : EntryRequests.listFiles(splits)) {
       HeldEntry held = requests.findEntry(specFactory.apply(file));
       if (held != null) {
-        String location =
-            SplitHint.SortedCopy.LOCATION_PREFIX
-                + held.holder().getRemoteAddress()
-                + "/"
-                + held.entry().id()
-                + "/"
-                + file.path();
         copiesByPath.put(
             file.path(),
             new Split.File(
                 file.withHint(
-                    new SplitHint.SortedCopy(location, held.entry().sizeBytes()),
+                    SplitHint.SortedCopy.ofEntry(held.holder().getRemoteAddress().toString(), held.entry().id(), file.path(), held.entry().sizeBytes()),
                     (long) Math.ceil(MAX_COPY_SELECTIVITY * file.rowCount()))));
       }
     }

@@ -1,5 +1,7 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
+import io.crossdock.sql.optimizer.cost.GroupAdvisor;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -97,7 +99,14 @@ public final class Optimizer {
                 KeyedScanSharing.shareScans(new TableWriteSorter(idAllocator).sortWrite(plan)));
     result =
         new MetadataRewriter(scanPlanner).rewritePlan(rewritePlan(result, estimator, stagePlanner));
-    if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
+    GroupAdvisor groupAdvisor = feedback.getGroupAdvisor();
+    PlanNode speculative =
+        groupAdvisor != null && settings.isEnabled(Rewrite.FREQUENT_GROUPS) && settings.isEnabled(Rewrite.TOP_N_AGGREGATION)
+            ? new FrequentGroupRewriter(estimator, idAllocator, groupAdvisor).rewritePlan(result)
+            : result;
+    if (speculative != result) {
+      result = speculative;
+    } else if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
       result =
           new TopNAggregationRewriter(
                   estimator, idAllocator, stagePlanner, settings.isEnabled(Rewrite.TOP_N_SAMPLING))

@@ -1,5 +1,6 @@
 package io.crossdock.worker.context;
 
+import io.crossdock.plan.BucketFilter;
 import io.crossdock.connectors.Connector;
 import io.crossdock.connectors.SeriesConnector;
 import io.crossdock.connectors.cache.BlobCache;
@@ -77,12 +78,14 @@ public final class Connectors {
   }
 
   /** Divides {@code splits} into morsels of about one row group, where their source allows that. */
-  public List<ScanMorsel> listMorsels(ScanSource source, List<Split> splits) {
-    Connector connector = getConnector(source);
+  public List<ScanMorsel> listMorsels(PlanNode.TableScan scan, List<Split> splits) {
+    Connector connector = getConnector(scan.source());
+    // All rows of a split must come from one file: its filtered copy, or its source.
+    boolean readsCopies = BucketFilter.findFilter(scan) != null;
     List<ScanMorsel> morsels = new ArrayList<>();
     for (Split split : splits) {
       int partCount =
-          connector.isDivisible(split)
+          !readsCopies && connector.isDivisible(split)
               ? Math.clamp(split.estimateRowCount() / MORSEL_ROW_COUNT, 1, MAX_MORSELS_PER_SPLIT)
               : 1;
       for (int partIndex = 0; partIndex < partCount; partIndex++) {

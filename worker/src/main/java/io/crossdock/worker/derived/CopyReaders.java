@@ -1,5 +1,9 @@
 package io.crossdock.worker.derived;
 
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.execution.operator.MorselSource;
+import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.PlanNode;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import io.crossdock.connectors.cache.Blob;
@@ -22,7 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 
 /**
- * Reads the sorted copies of this worker and of others. Every failure is a plain {@link
+ * Reads the sorted and filtered copies of this worker and of others. Every failure is a plain {@link
  * IOException}, so that the task is retried. Thread-safe.
  */
 public final class CopyReaders implements CopyOpener {
@@ -52,9 +56,23 @@ public final class CopyReaders implements CopyOpener {
           .<HolderLane, Boolean>build()
           .asMap();
 
+  private volatile @Nullable FilteredCopies filteredCopies;
+
   public CopyReaders(EntryStore store, Transport transport) {
     this.store = store;
     this.transport = transport;
+  }
+
+  /** Their builds need the scans that this object serves, so it is created first. */
+  void setFilteredCopies(FilteredCopies copies) {
+    filteredCopies = copies;
+  }
+
+  @Override
+  public MorselSource addFilteredCopies(
+      PlanNode.TableScan scan, MorselSource morsels, EvaluationContext context) {
+    FilteredCopies copies = filteredCopies;
+    return copies == null ? morsels : copies.addHints(scan, morsels, context);
   }
 
   @Override

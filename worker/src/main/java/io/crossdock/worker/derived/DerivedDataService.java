@@ -50,6 +50,7 @@ public final class DerivedDataService implements AutoCloseable {
     store = readers.store;
     connectors = worker.connectors();
     builds = new BuildQueue(worker, store);
+    readers.setFilteredCopies(new FilteredCopies(store, builds, worker.transport()));
     worker.transport().registerHandler(DerivedMessage.class, this::handleMessage);
   }
 
@@ -115,6 +116,7 @@ public final class DerivedDataService implements AutoCloseable {
   private EntryReport createEntryReport(ReportedState state) {
     List<EntryReport.Entry> entries =
         store.listEntries(StoredEntry.FileEntry.class).stream()
+            .filter(entry -> !entry.isFilteredCopy())
             .map(StoredEntry.FileEntry::description)
             .toList();
     Set<String> knownIds = state.entryIds;

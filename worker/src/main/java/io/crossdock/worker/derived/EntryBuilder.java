@@ -1,5 +1,6 @@
 package io.crossdock.worker.derived;
 
+import java.util.Objects;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Pipeline;
@@ -52,17 +53,8 @@ final class EntryBuilder {
   }
 
   FileEntry buildEntry() throws IOException {
-    List<TableColumn> columns =
-        Stream.concat(Stream.of(spec.key()), spec.columns().stream()).distinct().toList();
-    IdAllocator ids = new IdAllocator();
-    PlanNode.TableScan scan =
-        PlanNode.TableScan.of(
-            0,
-            new ScanSource.ParquetFiles(spec.source().path()),
-            columns.stream()
-                .map(column ->
-                    new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
-                .toList());
+    PlanNode.TableScan scan = Objects.requireNonNullElseGet(request.filteredScan(), this::createScan);
+    List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
     try (TaskContext context =
         new TaskContext(
             worker, new SegmentId(JOB_ID, file.getId()), WorkloadClass.BATCH, request.context())) {
@@ -81,14 +73,35 @@ final class EntryBuilder {
           return describeEntry(index);
         }
       }
+      if (spec.kind() == EntrySpec.Kind.FILTERED_COPY) {
+        try (rows) {
+          encodeRows(rows, new CopyEncoder(columns), context);
+          return describeEntry(null);
+        }
+      }
       List<SortKey> order = List.of(SortKey.ofAscending(scan.outputs().getFirst()));
       try (SourceOperator sorted =
           new Pipeline(
               rows, new SortOperator(scan.outputs(), order, false, Long.MAX_VALUE, context))) {
-        encodeRows(sorted, new SortedCopyEncoder(columns), context);
+        encodeRows(sorted, new CopyEncoder(columns), context);
         return describeEntry(null);
       }
     }
+  }
+
+  /** Returns a scan whose first column is the key. */
+  private PlanNode.TableScan createScan() {
+    List<TableColumn> columns =
+        Stream.concat(Stream.of(spec.key()), spec.columns().stream()).distinct().toList();
+    IdAllocator ids = new IdAllocator();
+    return
+        PlanNode.TableScan.of(
+            0,
+            new ScanSource.ParquetFiles(spec.source().path()),
+            columns.stream()
+                .map(column ->
+                    new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
+                .toList());
   }
 
   private FileEntry describeEntry(@Nullable KeyIndex index) {

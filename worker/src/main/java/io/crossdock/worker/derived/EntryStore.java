@@ -1,5 +1,7 @@
 package io.crossdock.worker.derived;
 
+import io.crossdock.worker.derived.StoredEntry.FileEntry;
+import io.crossdock.protocol.derived.EntrySpec;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import io.crossdock.storage.Counter;
@@ -80,6 +82,10 @@ public final class EntryStore {
   private final LongSupplier reclaimableBytes;
 
   private final Map<String, Slot> slotsById = new ConcurrentHashMap<>();
+
+  /** The newest filtered copy of each spec without its columns. */
+  private final Map<EntrySpec, StoredEntry.FileEntry> filteredCopies = new ConcurrentHashMap<>();
+
   private final AtomicLong version = new AtomicLong();
 
   /** Deletes the entries of an earlier process, whose source files may have been erased since. */
@@ -98,6 +104,9 @@ public final class EntryStore {
 
   void addEntry(StoredEntry entry) {
     Slot previous = slotsById.put(entry.getId(), new Slot(entry));
+    if (entry instanceof StoredEntry.FileEntry copy && copy.isFilteredCopy()) {
+      filteredCopies.put(copy.getSpec().withColumns(Set.of()), copy);
+    }
     version.incrementAndGet();
     WRITTEN_BYTES.add(entry.getSizeBytes());
     if (previous != null) {
@@ -113,6 +122,11 @@ public final class EntryStore {
     }
     slot.lastUseNanos = ticker.read();
     return slot.entry;
+  }
+
+  /** Returns a filtered copy like {@code spec}, which can have other columns. */
+  StoredEntry.@Nullable FileEntry findFilteredCopy(EntrySpec spec) {
+    return filteredCopies.get(spec.withColumns(Set.of()));
   }
 
   /** Omits the replaced entries. */
@@ -212,6 +226,9 @@ public final class EntryStore {
   private void deleteSlots(Predicate<Slot> isDeleted) {
     slotsById.forEach((id, slot) -> {
       if (isDeleted.test(slot) && slotsById.remove(id, slot)) {
+        if (slot.entry instanceof StoredEntry.FileEntry copy) {
+          filteredCopies.remove(copy.getSpec().withColumns(Set.of()), copy);
+        }
         version.incrementAndGet();
         deleteFile(slot.entry);
       }

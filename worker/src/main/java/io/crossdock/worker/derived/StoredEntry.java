@@ -16,12 +16,16 @@ sealed interface StoredEntry {
 
   void deleteFile() throws IOException;
 
-  /** A key index or a sorted copy of one data file. {@code index} is null for a copy. */
+  /** A key index or a copy of rows of one data file. {@code index} is null for a copy. */
   record FileEntry(
       EntryReport.Entry description, EntryFile file, @Nullable KeyIndex index, double gainRatio)
       implements StoredEntry {
     EntrySpec getSpec() {
       return description.spec();
+    }
+
+    boolean isFilteredCopy() {
+      return getSpec().kind() == EntrySpec.Kind.FILTERED_COPY;
     }
 
     @Override

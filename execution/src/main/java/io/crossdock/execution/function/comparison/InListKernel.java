@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.comparison;
 
+import java.util.Arrays;
 import static io.crossdock.execution.function.kernel.Kernels.resetBooleans;
 import static io.crossdock.vector.Decimals.getLow;
 
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class InListKernel implements Kernel {
   private static final int MAX_INDEXED_RANGE = 1 << 15;
 
+  /** From this many integers, the slots leave the first-level cache. */
+  private static final int MIN_FILTERED_COUNT = 256;
+
+  private static final int FILTER_BITS_PER_SLOT = 8;
+  private static final int MAX_FILTER_BIT_COUNT = 1 << 26;
+
   private final FlatVector values;
   private final boolean hasNull;
   // A slot holds an index into values plus 1, or 0 if it is empty.
@@ -31,6 +38,11 @@ final class InListKernel implements Kernel {
   private boolean @Nullable [] members;
 
   private long minValue;
+
+  /** For a long list of other integers, one bit for the hash of each. */
+  private long @Nullable [] filter;
+
+  private int[] candidates = new int[0];
 
   InListKernel(DataType type, List<ScalarValue> list) {
     this(toVector(type, list), 0, list.size());
@@ -74,6 +86,36 @@ final class InListKernel implements Kernel {
       for (long value : sorted) {
         members[(int) (value - minValue)] = true;
       }
+    } else if (sorted.length >= MIN_FILTERED_COUNT) {
+      long bitCount = Math.min(MAX_FILTER_BIT_COUNT, (long) FILTER_BITS_PER_SLOT * slots.length);
+      long[] words = new long[(int) (bitCount / Long.SIZE)];
+      for (long value : sorted) {
+        int bit = getFilterBit(value, words);
+        words[bit >>> 6] |= 1L << bit;
+      }
+      filter = words;
+    }
+  }
+
+  private static int getFilterBit(long value, long[] words) {
+    return (int) ((value * 0x9E3779B97F4A7C15L) >>> 38) & (words.length * Long.SIZE - 1);
+  }
+
+  /** Rejects most absent values without a branch or an access to the slots. */
+  private void probeCandidates(long[] words, FlatVector input, int rowCount, boolean[] output) {
+    if (candidates.length < rowCount) {
+      candidates = new int[rowCount];
+    }
+    int[] rows = candidates;
+    int candidateCount = 0;
+    for (int i = 0; i < rowCount; i++) {
+      int bit = getFilterBit(getLow(input, i), words);
+      rows[candidateCount] = i;
+      candidateCount += (int) (words[bit >>> 6] >>> bit) & 1;
+    }
+    Arrays.fill(output, 0, rowCount, false);
+    for (int i = 0; i < candidateCount; i++) {
+      output[rows[i]] = containsRow(input, rows[i]);
     }
   }
 
@@ -107,6 +149,8 @@ final class InListKernel implements Kernel {
     boolean[] output = resetBooleans(result, rowCount);
     if (members != null) {
       lookUpMembers(members, input, rowCount, output);
+    } else if (filter != null) {
+      probeCandidates(filter, input, rowCount, output);
     } else {
       for (int i = 0; i < rowCount; i++) {
         output[i] = containsRow(input, i);

@@ -1,5 +1,8 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.scheduler.stage.JobPlan;
+import static java.util.Objects.requireNonNull;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.IdAllocator;
@@ -98,6 +101,21 @@ public final class PlanEvaluator {
     if (cancellation == null) {
       return;
     }
+    trackPlanning(scope, cancellation);
+    hasHiddenRows = hasHiddenRows || !AnalyzedPlanPrinter.canReadScans(root, scope);
+    KeyedSourceRanges.pinRanges(
+        root, ids, scope, (query, consumer) -> runQuery(query, null, ids, scope, cancellation, consumer));
+    runQuery(root, null, ids, scope, cancellation, rowConsumer);
+  }
+
+  /** Runs a plan whose only scan reads {@code input}, and whose result the user may know. */
+  void evaluateOnSplits(
+      PlanNode root, ScanInput input, IdAllocator ids, StatementScope scope, Consumer<List<ScalarValue>> rowConsumer) {
+    trackPlanning(scope, requireNonNull(cancellation));
+    runQuery(root, input, ids, scope, cancellation, rowConsumer);
+  }
+
+  private void trackPlanning(StatementScope scope, Cancellation cancellation) {
     cancellation.throwIfCancelled();
     JobRegistry jobs = scope.services().jobs();
     if (!jobs.isPlanningTracked(cancellation)) {
@@ -108,14 +126,11 @@ public final class PlanEvaluator {
           sql,
           cancellation);
     }
-    hasHiddenRows = hasHiddenRows || !AnalyzedPlanPrinter.canReadScans(root, scope);
-    KeyedSourceRanges.pinRanges(
-        root, ids, scope, (query, consumer) -> runQuery(query, ids, scope, cancellation, consumer));
-    runQuery(root, ids, scope, cancellation, rowConsumer);
   }
 
   private void runQuery(
       PlanNode root,
+      @Nullable ScanInput input,
       IdAllocator ids,
       StatementScope scope,
       Cancellation cancellation,
@@ -140,7 +155,9 @@ public final class PlanEvaluator {
     }
     scannedVersions.addAll(plan.listScannedVersions());
     jobListener.accept(plan);
-    try (QueryResult result = QueryResult.startStep(sql, plan, defaultClass, scope, cancellation)) {
+    JobPlan resolved = QueryResult.resolveSplits(plan, scope);
+    JobPlan job = input == null ? resolved : resolved.mapInputs((_, _) -> input);
+    try (QueryResult result = QueryResult.startStep(sql, job, defaultClass, scope, cancellation)) {
       for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
           int index = row;

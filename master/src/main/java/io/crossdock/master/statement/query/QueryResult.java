@@ -95,13 +95,13 @@ public final class QueryResult implements StatementResult {
             .jobs()
             .findStatementId(cancellation)
             .orElseGet(scope.services().context().ownership()::generateJobId);
-    return startJob(jobId, sql, columns, plan, replanner, defaultClass, scope, cancellation);
+    return startJob(jobId, sql, columns, resolveSplits(plan, scope), replanner, defaultClass, scope, cancellation);
   }
 
   /** Starts a job after which the statement continues; see {@link TrackedJob#markAsStep}. */
   static QueryResult startStep(
       String sql,
-      DistributedPlan plan,
+      JobPlan plan,
       WorkloadClass defaultClass,
       StatementScope scope,
       Cancellation cancellation) {
@@ -116,13 +116,12 @@ public final class QueryResult implements StatementResult {
       String jobId,
       String sql,
       List<ResultColumn> columns,
-      DistributedPlan plan,
+      JobPlan jobPlan,
       Replanner replanner,
       WorkloadClass defaultClass,
       StatementScope scope,
       Cancellation cancellation) {
     StatementServices services = scope.services();
-    JobPlan jobPlan = resolveSplits(plan, scope);
     TrackedJob tracked =
         services
             .jobs()
@@ -143,7 +142,7 @@ public final class QueryResult implements StatementResult {
       });
       return new QueryResult(
           columns,
-          plan.getRootStage().root().getOutputTypes(),
+          jobPlan.plan().getRootStage().root().getOutputTypes(),
           tracked,
           replanner,
           job,
@@ -289,11 +288,21 @@ public final class QueryResult implements StatementResult {
                 ? replanner.restartIfMisestimated(tracked, job, output, cancellation)
                 : null;
         if (next == null) {
-          return cancellation.waitFor(output);
+          Optional<SegmentRef> segment = cancellation.waitFor(output);
+          if (isFirstRequest) {
+            replanner.recordSuccess(job);
+          }
+          return segment;
         }
         job = next;
       }
     } catch (QueryException e) {
+      RunningJob ordinary = isFirstRequest ? replanner.restartIfSpeculative(tracked, job, e) : null;
+      if (ordinary != null) {
+        job = ordinary;
+        canRestart = true;
+        return waitForNextSegment();
+      }
       if (!isFirstRequest || e.getSqlState() != SqlState.DISK_FULL) {
         throw e;
       }

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -53,6 +54,18 @@ public final class Replanner {
   private @Nullable Input input;
   private SizeFeedback feedback = new SizeFeedback();
   private int restartCount;
+  private @Nullable GroupSummarizer summarizer;
+
+  /** Lets the plans of a {@link QueryResult} be speculative; see {@link FrequentGroupRewriter}. */
+  public void allowSpeculation(PlannedQuery query, StatementScope planningScope) {
+    summarizer = new GroupSummarizer(query, planningScope, planningScope.planEvaluator());
+  }
+
+  /** Returns the plan that an execution of {@code query} would start with. Runs no job. */
+  public static DistributedPlan describePlan(PlannedQuery query, StatementScope scope) {
+    return query.distribute(
+        query.logical().root(), scope, false, new SizeFeedback(new GroupSummarizer(query, scope, null)));
+  }
 
   /**
    * Returns the first plan, like {@link PlannedQuery#distribute}.
@@ -65,7 +78,7 @@ public final class Replanner {
       StatementScope scope,
       Function<DistributedPlan, JobPlan> resolver) {
     input = new Input(query, root, scope, resolver);
-    feedback = new SizeFeedback();
+    feedback = new SizeFeedback(summarizer);
     restartCount = 0;
     return query.distribute(root, scope, true, feedback);
   }
@@ -82,7 +95,7 @@ public final class Replanner {
       TrackedJob tracked, RunningJob job, CompletableFuture<?> result, Cancellation cancellation) {
     Input planned = input;
     if (planned == null
-        || restartCount == MAX_RESTART_COUNT
+        || restartCount >= MAX_RESTART_COUNT
         || planned.scope.settings().getDisabledRewrites().contains(Rewrite.REPLANNING)) {
       return null;
     }
@@ -116,6 +129,32 @@ public final class Replanner {
       rowLimits.put(stageId, rowCount + rowCount / 2);
     }
     return null;
+  }
+
+  void recordSuccess(RunningJob job) {
+    if (summarizer != null && FrequentGroupRewriter.isSpeculative(job.getPlan().plan())) {
+      summarizer.recordOutcome(true);
+    }
+  }
+
+  /**
+   * Returns the job that replaces {@code job}, or null unless its {@code failure} can be that of a
+   * speculative plan: its check, or an overflow of a bound.
+   */
+  @Nullable RunningJob restartIfSpeculative(TrackedJob tracked, RunningJob job, QueryException failure) {
+    Input planned = input;
+    if (planned == null
+        || summarizer == null
+        || feedback.getGroupAdvisor() == null
+        || !failure.getSqlState().getCode().startsWith("22")
+        || !FrequentGroupRewriter.isSpeculative(job.getPlan().plan())) {
+      return null;
+    }
+    summarizer.recordOutcome(false);
+    feedback = feedback.withoutGroupAdvisor();
+    restartCount++;
+    return tracked.restartWithPlan(
+        job, planned.resolver.apply(planned.query.distribute(planned.root, planned.scope, false, feedback)));
   }
 
   /** Returns the checks by stage id. A scan that the optimizer adds has another id in each plan. */

@@ -151,4 +151,11 @@ public final class Plans {
         join.outputs(),
         isBroadcast);
   }
+
+  /** Returns {@code root} with {@code replacement} in place of the node {@code target}. */
+  public static PlanNode replaceNode(PlanNode root, PlanNode target, PlanNode replacement) {
+    return root == target
+        ? replacement
+        : mapChangedInputs(root, input -> replaceNode(input, target, replacement));
+  }
 }

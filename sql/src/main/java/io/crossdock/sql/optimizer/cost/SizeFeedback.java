@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.cost;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,19 +22,36 @@ public final class SizeFeedback {
   private final Map<SubplanKey, Double> factors;
   private final List<SizeCheck> checks = new ArrayList<>();
 
+  private final @Nullable GroupAdvisor groupAdvisor;
+
   public SizeFeedback() {
-    this(Map.of());
+    this(null);
   }
 
-  private SizeFeedback(Map<SubplanKey, Double> factors) {
+  /** A caller that passes an advisor must start a speculative plan again if it fails. */
+  public SizeFeedback(@Nullable GroupAdvisor groupAdvisor) {
+    this(Map.of(), groupAdvisor);
+  }
+
+  private SizeFeedback(Map<SubplanKey, Double> factors, @Nullable GroupAdvisor groupAdvisor) {
     this.factors = factors;
+    this.groupAdvisor = groupAdvisor;
+  }
+
+  public @Nullable GroupAdvisor getGroupAdvisor() {
+    return groupAdvisor;
+  }
+
+  /** Returns the feedback for a new plan that is not speculative. */
+  public SizeFeedback withoutGroupAdvisor() {
+    return new SizeFeedback(factors, null);
   }
 
   /** Returns the feedback for a new plan, in which the stage of {@code check} has these rows. */
   public SizeFeedback withObservation(SizeCheck check, double rowCount) {
     Map<SubplanKey, Double> next = new LinkedHashMap<>(factors);
     next.merge(check.key, rowCount / check.estimatedRowCount, (first, second) -> first * second);
-    return new SizeFeedback(next);
+    return new SizeFeedback(next, groupAdvisor);
   }
 
   public boolean hasObservations() {

@@ -1,5 +1,7 @@
 package io.crossdock.sql.optimizer.stage;
 
+import java.util.stream.Stream;
+import java.util.Collections;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -158,7 +160,7 @@ final class BucketBounds {
         AggregateStep.SINGLE);
   }
 
-  private static Expression findDefinition(PlanNode input, Expression value) {
+  static Expression findDefinition(PlanNode input, Expression value) {
     return input instanceof Project project
         ? Expressions.replaceColumns(value, Plans.getDefinitions(project))
         : value;
@@ -166,12 +168,22 @@ final class BucketBounds {
 
   /** Returns true only if {@code value} is neither negative nor NULL in any row. */
   private static boolean isNeverNegative(Expression value) {
+    List<Long> constants = listConstants(value);
+    return !constants.isEmpty() && Collections.min(constants) >= 0;
+  }
+
+  /** Returns the unscaled values of {@code value} if it chooses among non-NULL constants, or none. */
+  static List<Long> listConstants(Expression value) {
     return switch (value) {
-      case Literal(_, ScalarValue.LongValue(long number)) -> number >= 0;
-      case Expression.Case(List<Expression.When> branches, Literal otherwise) ->
-          isNeverNegative(otherwise)
-              && branches.stream().allMatch(branch -> isNeverNegative(branch.result()));
-      default -> false;
+      case Literal(_, ScalarValue.LongValue(long number)) -> List.of(number);
+      case Expression.Case(List<Expression.When> branches, Literal otherwise) -> {
+        List<List<Long>> results =
+            Stream.concat(Stream.of(otherwise), branches.stream().map(Expression.When::result))
+                .map(BucketBounds::listConstants)
+                .toList();
+        yield results.stream().anyMatch(List::isEmpty) ? List.of() : results.stream().flatMap(List::stream).toList();
+      }
+      default -> List.of();
     };
   }
 

@@ -141,7 +141,7 @@ final class CopyPlanner {
             uncoveredFraction);
     // Above a bare read, a later exchange would read the stage itself, which lacks the copy's rows.
     return reader.withRoot(
-        replaceScan(input.root(), scan, Project.ofColumns(reader.root(), scan.outputs())));
+        Plans.replaceNode(input.root(), scan, Project.ofColumns(reader.root(), scan.outputs())));
   }
 
   /** Assumes that the columns are independent. The build fails if a bucket turns out large. */
@@ -196,11 +196,5 @@ final class CopyPlanner {
             && input.root().findNodes(Join.class).stream()
                 .noneMatch(join -> join.type() == JoinType.SEMI);
     return isReplaceable ? scans.getFirst() : null;
-  }
-
-  private static PlanNode replaceScan(PlanNode node, TableScan scan, PlanNode replacement) {
-    return node == scan
-        ? replacement
-        : Plans.mapChangedInputs(node, input -> replaceScan(input, scan, replacement));
   }
 }

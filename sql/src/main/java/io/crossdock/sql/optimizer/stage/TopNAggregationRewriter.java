@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.stage;
 
+import io.crossdock.vector.TypeKind;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.AggregateCall;
@@ -129,7 +130,15 @@ public final class TopNAggregationRewriter {
 
   private boolean isWorthRewriting(TopN topN) {
     AggregateCall measure = findMeasure(topN);
-    if (measure == null || topN.count() < 1 || topN.count() > MAX_RESULT_ROW_COUNT) {
+    return measure != null
+        && (measure.name().equals("count") || hasExactBound(measure.arguments().getFirst().type()))
+        && isRepeatableScan(getAggregate(topN).input())
+        && hasManyRankedGroups(topN, measure, estimator);
+  }
+
+  /** Returns whether bounds of hash buckets can exclude millions of groups. */
+  static boolean hasManyRankedGroups(TopN topN, AggregateCall measure, CardinalityEstimator estimator) {
+    if (topN.count() < 1 || topN.count() > MAX_RESULT_ROW_COUNT) {
       return false;
     }
     PlanNode input = getAggregate(topN).input();
@@ -138,12 +147,11 @@ public final class TopNAggregationRewriter {
             && estimator.getEstimate(input).getColumn(measure.arguments().getFirst()).nullFraction()
                 > 0;
     return !ranksNullsFirst
-        && isRepeatableScan(input)
         && estimator.getRowCount(topN.input()) >= MIN_GROUPS_PER_BUCKET * getBucketCount(topN);
   }
 
   /** Returns the count or exact sum by which {@code topN} first orders, descending, or null. */
-  private static @Nullable AggregateCall findMeasure(TopN topN) {
+  static @Nullable AggregateCall findMeasure(TopN topN) {
     if (!(topN.input() instanceof Aggregate aggregate)
         || aggregate.step() != AggregateStep.SINGLE
         || topN.keys().isEmpty()
@@ -156,7 +164,7 @@ public final class TopNAggregationRewriter {
             call.name().equals("count")
                 || (call.name().equals("sum")
                     && call.filter() == null
-                    && hasExactBound(call.arguments().getFirst().type())))
+                    && (call.output().type().isInteger() || call.output().type().kind() == TypeKind.NUMERIC)))
         .findFirst()
         .orElse(null);
   }
@@ -183,7 +191,7 @@ public final class TopNAggregationRewriter {
   }
 
   /** The sum of a group without a value is NULL, which by default precedes the largest sum. */
-  private static boolean mayRankNullFirst(TopN topN, AggregateCall measure) {
+  static boolean mayRankNullFirst(TopN topN, AggregateCall measure) {
     return measure.name().equals("sum") && topN.keys().getFirst().nullsFirst();
   }
 
@@ -191,7 +199,7 @@ public final class TopNAggregationRewriter {
     return (Aggregate) topN.input();
   }
 
-  private static int getBucketCount(TopN topN) {
+  static int getBucketCount(TopN topN) {
     return Math.max(MIN_BUCKET_COUNT, BUCKETS_PER_RESULT_ROW * (int) topN.count());
   }
 

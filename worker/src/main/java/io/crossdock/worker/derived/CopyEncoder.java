@@ -7,11 +7,11 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.ByteSink;
 import java.util.List;
 
-/** Writes rows that are sorted by their first column as Parquet. */
-final class SortedCopyEncoder implements EntryEncoder {
+/** Writes the rows of a sorted or filtered copy as Parquet. */
+final class CopyEncoder implements EntryEncoder {
   private final ParquetEncoder encoder;
 
-  SortedCopyEncoder(List<TableColumn> columns) {
+  CopyEncoder(List<TableColumn> columns) {
     encoder = new ParquetEncoder(columns, WriteTarget.Compression.LZ4);
     encoder.disableBloomFilters();
   }
