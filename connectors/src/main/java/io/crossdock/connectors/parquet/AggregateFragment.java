@@ -66,7 +66,8 @@ record AggregateFragment(
   /** Returns true if each row of {@code node} comes from a divided scan and from whole builds. */
   private static boolean isDivisible(PlanNode node) {
     return switch (node) {
-      case TableScan scan -> !scan.isReplicated();
+      // A split of such a scan has thousands of groups, and a filtered copy instead.
+      case TableScan scan -> !scan.isReplicated() && BucketFilter.findFilter(scan) == null;
       case PlanNode.Join join ->
           join.isBroadcast()
               && !join.type().tracksBuildMatches()

@@ -13,6 +13,7 @@ final class BatchStatements {
           "CREATE TABLE $facts WITH (partitioning = 'shard') AS "
               + """
               SELECT CAST(x AS BIGINT) AS id, x % 8 AS shard, CAST(x AS BIGINT) * 7919 % 50021 AS account_id,
+                CASE WHEN x % 7 = 0 THEN x % 50 ELSE x END AS visitor_id,
                 CAST(x % 2001 - 1000 AS DOUBLE PRECISION) / 7 * power(CAST(10 AS DOUBLE PRECISION), x % 19 - 9) AS amount
               FROM generate_series(1, 200000) g(x)\
               """,
@@ -45,7 +46,16 @@ final class BatchStatements {
           """
           SELECT id, sum(amount) OVER (PARTITION BY account_id % 1000 ORDER BY id)
           FROM $facts WHERE id % 7 = 0 ORDER BY account_id, id\
-          """);
+          """,
+          // The HAVING clause keeps all groups, so their broadcast is stopped and planned again.
+          """
+          SELECT a.shard, count(*), sum(a.amount * t.total) FROM $facts a JOIN (
+            SELECT account_id, sum(amount) AS total FROM $facts GROUP BY 1
+            HAVING count(*) / 9 = 0 AND min(shard) / 9 = 0 AND max(shard) / 9 = 0) t ON a.id = t.account_id
+          GROUP BY 1 ORDER BY 1\
+          """,
+          // Reads the summary of the frequent groups, and the workers' copies of their rows.
+          "SELECT visitor_id, count(*), sum(amount) FROM $facts GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10");
 
   /**
    * Shuffles 200 MB, which small workers must read back from their disks. The result depends on

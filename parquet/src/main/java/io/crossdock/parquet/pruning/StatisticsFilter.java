@@ -149,6 +149,10 @@ public final class StatisticsFilter {
 
   private int findListOutcomes(Expression.InList inList) {
     ColumnBounds bounds = findBounds(inList.operand());
+    // A list can have thousands of values, and is evaluated for each file and row group.
+    if (bounds.equals(ColumnBounds.UNKNOWN)) {
+      return CAN_BE_ANYTHING;
+    }
     int anyOutcomes = includeIf(bounds.mayHaveNulls(), CAN_BE_NULL);
     boolean canBeFalse = true;
     for (ScalarValue value : inList.values()) {

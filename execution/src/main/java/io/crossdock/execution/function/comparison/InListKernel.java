@@ -47,12 +47,15 @@ final class InListKernel implements Kernel {
   InListKernel(DataType type, List<ScalarValue> list) {
     this(toVector(type, list), 0, list.size());
     if (isWordExact) {
-      indexMembers(
-          IntStream.range(0, list.size())
-              .filter(row -> !values.isNull(row))
-              .mapToLong(values::getLong)
-              .sorted()
-              .toArray());
+      long[] sorted = new long[list.size()];
+      int count = 0;
+      for (int row = 0; row < sorted.length; row++) {
+        if (!values.isNull(row)) {
+          sorted[count++] = values.getLong(row);
+        }
+      }
+      Arrays.sort(sorted, 0, count);
+      indexMembers(Arrays.copyOf(sorted, count));
     }
   }
 

@@ -43,13 +43,19 @@ public final class GroupSummarizer implements GroupAdvisor {
   /** Their aggregation and the test for them fit a core's cache. */
   private static final int MAX_GROUP_COUNT = 16_384;
 
-  /** A group with a 400,000th of the rows then has about 20 in the sample. */
-  private static final long SAMPLE_ROW_COUNT = 8_000_000;
+  /** A group with a 400,000th of the rows has 20 to 160 in the sample of a large table. */
+  private static final long MIN_SAMPLE_ROW_COUNT = 8_000_000;
+
+  private static final long MAX_SAMPLE_ROW_COUNT = 64_000_000;
+  private static final int PREFERRED_SAMPLE_INTERVAL = 32;
+
+  /** A smaller table gets this interval, as long as the sample has as many splits. */
+  private static final int MIN_SAMPLE_INTERVAL = 8;
 
   private static final int MIN_SAMPLED_COUNT = 3;
 
   /** The bound of the other groups is the largest of this many buckets. */
-  private static final int BOUND_BUCKET_COUNT = 1 << 20;
+  private static final int BOUND_BUCKET_COUNT = 1 << 19;
 
   /** With more new rows, the files change too fast, or the sample is outdated. */
   private static final double MAX_NEW_ROW_SHARE = 0.5;
@@ -179,7 +185,9 @@ public final class GroupSummarizer implements GroupAdvisor {
     }
 
     private GroupSummary sampleGroups() {
-      int interval = (int) (input.estimateRowCount() / SAMPLE_ROW_COUNT);
+      long rowCount = input.estimateRowCount();
+      long sampleRowCount = Math.clamp(rowCount / PREFERRED_SAMPLE_INTERVAL, MIN_SAMPLE_ROW_COUNT, MAX_SAMPLE_ROW_COUNT);
+      int interval = (int) Math.max(rowCount / sampleRowCount, Math.min(MIN_SAMPLE_INTERVAL, input.countSplits() / MIN_SAMPLE_INTERVAL));
       PlanNode.TableScan scan = createScan(interval > 1 ? table.selectSample(interval) : table);
       PlanNode counts = countBuckets(scan, BucketFilter.BUCKET_COUNT);
       Column bucket = counts.getOutputColumns().getFirst();
