@@ -3,6 +3,7 @@ package io.crossdock.connectors.parquet;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.crossdock.execution.function.SessionDependence;
+import io.crossdock.plan.BucketFilter;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
