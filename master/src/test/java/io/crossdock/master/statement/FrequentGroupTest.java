@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 /** Compares the top-N plans that rely on frequent groups with the ordinary plan. */
-@Timeout(300)
+@Timeout(240)
 class FrequentGroupTest {
   private static final String CHECK = "check_exact_group";
   private static final String TOP_VISITORS =

@@ -85,6 +85,12 @@ public final class FrequentGroupRewriter {
   public PlanNode rewritePlan(PlanNode node) {
     return switch (node) {
       case Project _, PlanNode.Limit _ -> Plans.mapChangedInputs(node, this::rewritePlan);
+      case TopN(Project project, List<SortKey> keys, long count)
+          when project.input().getOutputColumns().containsAll(project.getOutputColumns()) -> {
+        TopN wider = new TopN(project.input(), keys, count);
+        PlanNode rewritten = rewriteTopN(wider);
+        yield rewritten == wider ? node : Plans.selectColumns(rewritten, node.getOutputColumns());
+      }
       case TopN topN -> rewriteTopN(topN);
       default -> node;
     };
