@@ -5,6 +5,7 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
+import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.streaming.offset.SchemaRecorder;
 import io.crossdock.streaming.offset.TopicInspector;
 import java.time.Duration;
@@ -34,6 +35,8 @@ public interface StreamService extends AutoCloseable {
   TopicInspector getTopicInspector();
 
   SchemaRecorder getSchemaRecorder();
+
+  RestartThrottle getRestartThrottle();
 
   /** Returns the definition of a relation of kind SOURCE. */
   SourceDefinition getSourceDefinition(MetadataView view, Relation source);

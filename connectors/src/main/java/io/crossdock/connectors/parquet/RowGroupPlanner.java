@@ -114,23 +114,32 @@ final class RowGroupPlanner {
       }
     }
     plan.usedColumns.stream().forEach(index -> chooseSource(plan, index));
+
     plan.readiness =
         testBloomFilters(plan)
             .thenCompose(mayMatch -> {
               if (!mayMatch) {
                 plan.blocks.clear();
               }
-              return mayMatch && usesPageIndex(plan)
-                  ? file.loadPageIndex(loader)
-                  : CompletableFuture.completedFuture(PageIndex.EMPTY);
-            })
-            .thenCompose(pageIndex -> {
-              if (pageIndex != PageIndex.EMPTY) {
-                pruneBlocks(plan, pageIndex);
-              }
-              return readPages(plan, pageIndex);
+              return mayMatch ? pruneAndReadPages(plan) : readPages(plan, PageIndex.EMPTY);
             });
     return plan;
+  }
+
+  private CompletableFuture<Void> pruneAndReadPages(RowGroupPlan plan) {
+    List<FilterStep> pruningSteps =
+        plan.steps.stream().filter(FilterStep::requestPagePruning).toList();
+    if (!usesPageIndex(plan, pruningSteps)) {
+      return readPages(plan, PageIndex.EMPTY);
+    }
+    return plan.file
+        .loadPageIndex(loader)
+        .thenCompose(pageIndex -> {
+          if (pageIndex != PageIndex.EMPTY) {
+            pruneBlocks(plan, pruningSteps, pageIndex);
+          }
+          return readPages(plan, pageIndex);
+        });
   }
 
   private boolean rejectsPath(FilterStep step, ScanFile file) {
@@ -236,7 +245,7 @@ final class RowGroupPlanner {
     return XxHash64.hashBytes(bytes, 0, bytes.length);
   }
 
-  private static boolean usesPageIndex(RowGroupPlan plan) {
+  private static boolean usesPageIndex(RowGroupPlan plan, List<FilterStep> pruningSteps) {
     if (plan.file.findCandidateRows() != null) {
       return !plan.streamedColumns.isEmpty();
     }
@@ -248,7 +257,7 @@ final class RowGroupPlanner {
         || plan.getBlockCount() < 2) {
       return false;
     }
-    for (FilterStep step : plan.steps) {
+    for (FilterStep step : pruningSteps) {
       for (int index : step.columnIndexes) {
         LeafColumn leaf = plan.file.findLeaf(index);
         if (leaf != null && plan.rowGroup.chunks().get(leaf.index()).column_index_length > 0) {
@@ -259,9 +268,9 @@ final class RowGroupPlanner {
     return false;
   }
 
-  private void pruneBlocks(RowGroupPlan plan, PageIndex pageIndex) {
+  private void pruneBlocks(RowGroupPlan plan, List<FilterStep> pruningSteps, PageIndex pageIndex) {
     Map<Integer, @Nullable List<ColumnBounds>> blockBounds = new HashMap<>();
-    for (FilterStep step : plan.steps) {
+    for (FilterStep step : pruningSteps) {
       for (int index : step.columnIndexes) {
         LeafColumn leaf = plan.file.findLeaf(index);
         if (leaf != null && !blockBounds.containsKey(index)) {
@@ -277,7 +286,10 @@ final class RowGroupPlanner {
               List<ColumnBounds> bounds = blockBounds.get(index);
               return bounds == null ? ColumnBounds.UNKNOWN : bounds.get(block);
             });
-        plan.blocks.set(block, match != Match.NONE);
+        if (match == Match.NONE) {
+          plan.blocks.clear(block);
+          step.recordPrunedPage();
+        }
       }
     }
   }

@@ -13,6 +13,7 @@ import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.decorrelation.PlanSize;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.HigherOrderFunction;
 import io.crossdock.sql.syntax.SetReturningFunctions;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.sql.validation.AlgebraNodes;
@@ -31,6 +32,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexSubQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,13 +162,15 @@ final class ExpressionConverter {
     }
     List<RexNode> operands = ((RexCall) node).getOperands();
     Construct construct = Objects.requireNonNull(AlgebraNodes.findConstruct(node));
-    if (SubqueryConverter.isSubquery(node)) {
+    if (construct == Form.DESCRIPTION) {
+      return ColumnDescriptions.describeQuery(context, ((RexSubQuery) operands.getFirst()).rel);
+    } else if (SubqueryConverter.isSubquery(node)) {
       return createSubqueryConverter().convertSubquery((RexCall) node);
     }
     return switch (construct) {
       case Construct.Constant _, Construct.Parameter _ -> convertLeaf(construct);
       case Construct.OuterColumn reference -> context.getOuterColumn(reference);
-      case Construct.OuterAggregate _, Construct.BoundArgument _ ->
+      case Construct.OuterAggregate _, Construct.BoundArgument _, Construct.LambdaParameter _ ->
           context.getBoundValue(construct);
       case Construct.AggregateBinding(int id) ->
           convertBinding(new Construct.OuterAggregate(id), operands);
@@ -191,6 +195,7 @@ final class ExpressionConverter {
       case Construct.Named _, Construct.SeparateKey _ -> convertExpression(operands.getFirst());
       case Construct.Field(String name) ->
           accessField(convertExpression(operands.getFirst()), name);
+      case Construct.FieldAt field -> accessField(convertExpression(operands.getFirst()), field);
       case Construct.Quantified quantified ->
           predicates.compareWithArray(
               quantified,
@@ -290,7 +295,13 @@ final class ExpressionConverter {
       case ALL_FIELDS ->
           throw QueryException.createUnsupported("(row).* other than as a select item");
       case DEFAULT -> convertLeaf(form);
-      case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, COLLATE, OPERAND ->
+      case ALL_OUTPUTS ->
+          throw new QueryException(
+              SqlState.SYNTAX_ERROR, "ALL must be the only item of a query's GROUP BY or ORDER BY");
+      case TRY ->
+          convertTry(
+              coercions.resolveUntyped(withoutMultiplier().convertExpression(operands.getFirst())));
+      case QUERY, DESCRIPTION, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, COLLATE, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);
     };
   }
@@ -437,6 +448,15 @@ final class ExpressionConverter {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
     }
+    HigherOrderFunction function = HigherOrderFunction.findByName(name).orElse(null);
+    if (function != null) {
+      int valueCount = Math.min(function.getValueCount(), operands.size());
+      return new LambdaConverter(context, withoutMultiplier(), name)
+          .convertCall(
+              function,
+              convertExpressions(operands.subList(0, valueCount)),
+              operands.subList(valueCount, operands.size()));
+    }
     List<Expression> arguments =
         (Coercions.TEXT_OUTPUT_FUNCTIONS.contains(name) ? withPreservedScales() : this)
             .convertExpressions(operands);
@@ -451,6 +471,18 @@ final class ExpressionConverter {
         reference,
         convertExpression(operands.getFirst()),
         () -> convertExpression(operands.getLast()));
+  }
+
+  /**
+   * The second argument is the part whose errors are raised. Only a cast has a kernel without
+   * exceptions.
+   */
+  private static Expression convertTry(Expression value) {
+    Expression operand =
+        value instanceof Expression.Cast cast && !FunctionRegistry.canFail(cast.operand())
+            ? cast.operand()
+            : Literal.ofBoolean(true);
+    return new Expression.Call(FunctionRegistry.TRY_CAST, List.of(value, operand), value.type());
   }
 
   private Expression convertTryCast(RexNode operand, TypeName type) {
@@ -531,6 +563,17 @@ final class ExpressionConverter {
           "column \"%s\" not found in data type %s".formatted(name, row.type()));
     }
     return coercions.modifiers.recordField(new Expression.FieldAccess(row, index));
+  }
+
+  private Expression accessField(Expression row, Construct.FieldAt field) {
+    int fieldCount = row.type().kind() == TypeKind.ROW ? row.type().fields().size() : 1;
+    if (fieldCount != field.fieldCount()) {
+      throw new QueryException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "unnest has %d columns available but %d columns specified"
+              .formatted(fieldCount, field.fieldCount()));
+    }
+    return coercions.modifiers.recordField(new Expression.FieldAccess(row, field.index()));
   }
 
   private Expression convertBetween(List<RexNode> operands, boolean isSymmetric) {

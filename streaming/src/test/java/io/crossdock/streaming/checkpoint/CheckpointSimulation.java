@@ -15,6 +15,7 @@ import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.staging.BatchLedger;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.Column;
@@ -25,6 +26,7 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.StreamCommand;
@@ -56,14 +58,16 @@ import java.util.stream.LongStream;
 /**
  * Runs real coordinators and their log entries against simulated workers, under a seeded schedule
  * of faults: worker crashes, freezes, stalls and drains, task failures, full disks, failed and
- * ambiguous commits, duplicate reports, concurrent table writes, outputs that pause, lag or fail
- * alone, and failovers after which the old master keeps running for a while.
+ * ambiguous commits, duplicate reports, publishers that hang or fail, concurrent table writes,
+ * outputs that pause, lag or fail alone, and failovers after which the old master keeps running for
+ * a while.
  */
 final class CheckpointSimulation {
   static final String JOB_ID = "job";
   private static final long FAULT_PHASE_MILLIS = 60_000;
   private static final long END_MILLIS = FAULT_PHASE_MILLIS + 300_000;
   private static final List<String> OUTPUT_IDS = List.of("sink", "view");
+  private static final String KAFKA_SINK_ID = "topic";
 
   private record Action(long timeMillis, long sequence, Runnable body) {}
 
@@ -74,6 +78,7 @@ final class CheckpointSimulation {
   private final InMemoryMetadataLog store = new InMemoryMetadataLog();
   private final SimulatedTables tables = new SimulatedTables(this::injectTableFault);
   private final SimulatedWorkers workers = new SimulatedWorkers(tables, this::getLogEndOffset);
+  private final SimulatedTopic topic = new SimulatedTopic(tables);
   private final List<NodeAddress> addresses =
       IntStream.range(0, 4).mapToObj(i -> new NodeAddress("worker", i)).toList();
   private final Set<NodeAddress> liveWorkers = new LinkedHashSet<>(addresses);
@@ -88,6 +93,7 @@ final class CheckpointSimulation {
   private long verifiedIndex;
   private long viewLagEndMillis;
   private int viewFailureCount;
+  private int publicationFailureCount;
 
   CheckpointSimulation(long seed) {
     random = new Random(seed);
@@ -95,6 +101,7 @@ final class CheckpointSimulation {
 
   void run() {
     store.update(CheckpointSimulation::createJob);
+    store.update(CheckpointSimulation::createKafkaSink);
     for (long time = 0; time < FAULT_PHASE_MILLIS; time += 200 + random.nextInt(8000)) {
       schedule(time, this::injectFault);
     }
@@ -111,6 +118,7 @@ final class CheckpointSimulation {
       }
     }
     assertThat(isFullyCommitted()).as("every event is committed after the faults end").isTrue();
+    assertThat(topic.getEventIds()).as("the topic").doesNotHaveDuplicates();
     verifyNoFileLeaked();
   }
 
@@ -119,10 +127,23 @@ final class CheckpointSimulation {
   }
 
   private boolean isFullyCommitted() {
-    return OUTPUT_IDS.stream()
-        .allMatch(id ->
-            committedCounts.getOrDefault(id, 0)
-                == getLogEndOffset() * SimulatedWorkers.PARTITION_COUNT);
+    long eventCount = getLogEndOffset() * SimulatedWorkers.PARTITION_COUNT;
+    return topic.getEventIds().size() == eventCount
+        && OUTPUT_IDS.stream().allMatch(id -> committedCounts.getOrDefault(id, 0) == eventCount);
+  }
+
+  private static void createKafkaSink(MetadataTransaction transaction) {
+    StreamOutput output =
+        createOutput(
+            KAFKA_SINK_ID,
+            transaction.get(StreamCatalog.OUTPUTS, "sink").orElseThrow().spec().plan(),
+            Map.of(),
+            List.of());
+    SourceDefinition connection = transaction.get(StreamCatalog.SOURCES, JOB_ID).orElseThrow();
+    TopicTarget target = new TopicTarget(connection, "progress", "id", false, 1, List.of());
+    transaction.put(
+        StreamCatalog.OUTPUTS, KAFKA_SINK_ID, output.withSpec(output.spec().withTopic(target)));
+    putTable(transaction, KAFKA_SINK_ID);
   }
 
   static void createJob(MetadataTransaction transaction) {
@@ -142,19 +163,23 @@ final class CheckpointSimulation {
               id.equals("view") ? aggregation : null,
               new EvaluationContext(0, 0, "UTC", "test"));
       transaction.put(StreamCatalog.OUTPUTS, id, createOutput(id, plan, Map.of(), List.of()));
-      Relations.putRelation(
-          transaction,
-          new Relation(
-              id,
-              "public",
-              id,
-              Relation.Kind.TABLE,
-              "test",
-              id,
-              SimulatedTables.EMPTY_LOCATION,
-              null,
-              null));
+      putTable(transaction, id);
     }
+  }
+
+  private static void putTable(MetadataTransaction transaction, String id) {
+    Relations.putRelation(
+        transaction,
+        new Relation(
+            id,
+            "public",
+            id,
+            Relation.Kind.TABLE,
+            "test",
+            id,
+            SimulatedTables.EMPTY_LOCATION,
+            null,
+            null));
   }
 
   static BatchLedger createLedger(JobLease lease) {
@@ -364,8 +389,11 @@ final class CheckpointSimulation {
       assertThat(expectedIds.size())
           .isGreaterThanOrEqualTo(committedCounts.getOrDefault(outputId, 0));
       committedCounts.put(outputId, expectedIds.size());
-      assertThat(snapshot.get(StreamCatalog.OUTPUTS, outputId).orElseThrow().error()).isNull();
     }
+    snapshot
+        .list(StreamCatalog.OUTPUTS)
+        .values()
+        .forEach(output -> assertThat(output.error()).isNull());
   }
 
   private void verifyNoFileLeaked() {
@@ -384,6 +412,7 @@ final class CheckpointSimulation {
     garbage.forEach(tables::deleteGarbage);
     MetadataSnapshot snapshot = store.readSnapshot();
     Set<String> referencedFiles = new HashSet<>(listSegments(snapshot));
+    Outbox.streamFiles(snapshot).forEach(referencedFiles::add);
     OUTPUT_IDS.forEach(outputId -> referencedFiles.addAll(listDataFiles(snapshot, outputId)));
     assertThat(tables.listStoredFiles()).isEqualTo(referencedFiles);
   }
@@ -492,9 +521,25 @@ final class CheckpointSimulation {
                 Math.max(
                     nowMillis + random.nextInt(100), frozenUntilMillis.getOrDefault(worker, 0L)),
                 Math::max);
-        schedule(
-            deliveryMillis - nowMillis,
-            () -> workers.handleCommand(worker, command, this::receiveReport));
+        schedule(deliveryMillis - nowMillis, () -> deliverCommand(worker, command));
+      }
+    }
+
+    private void deliverCommand(NodeAddress worker, StreamCommand command) {
+      if (!(command instanceof StreamCommand.PublishMessages publication)) {
+        workers.handleCommand(worker, command, this::receiveReport);
+      } else if (drawFault(0.05)) {
+        // The publisher hangs, and can continue after its timeout.
+        if (random.nextBoolean()) {
+          schedule(
+              random.nextInt(45_000),
+              () -> topic.publishMessages(publication, this::receiveReport));
+        }
+      } else if (drawFault(0.05) && publicationFailureCount++ < 4) {
+        // The fifth would stop the sink.
+        receiveReport(SimulatedTopic.createFailure(publication, SqlState.INTERNAL_ERROR));
+      } else {
+        topic.publishMessages(publication, this::receiveReport);
       }
     }
 
