@@ -67,6 +67,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Splits that queries and workers share](shared-split-blocks.md)
 - [A timed simulation of the scheduler](timed-simulation.md)
 - [Replicas claim work](claims.md)
+- [The job with the least remaining work runs first](remaining-work.md)
 - [Skewed joins](skewed-joins.md)
 
 ## Network, disks and caches
@@ -142,6 +143,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Files and tables of other systems](foreign-files.md)
 - [COPY and CSV files](text-files.md)
 - [One rule for CSV headers](csv-headers.md)
+- [Avro defaults that arrive after their events](avro-evolution.md)
 - [Reading and writing one text file in parallel](parallel-text-files.md)
 
 ## Streams
