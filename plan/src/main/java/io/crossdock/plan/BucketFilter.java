@@ -1,9 +1,9 @@
 package io.crossdock.plan;
 
+import io.crossdock.vector.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.Expression.InList;
-import io.crossdock.vector.DataType;
+
 /**
  * The conjunct {@code hash_bucket(BUCKET_COUNT, keys...) IN (buckets...)} of a scan, which selects
  * the frequent groups of a table. It is the same in many statements, so workers store its rows.

@@ -1,9 +1,9 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.EvaluationContext;
-import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.connectors.cache.Blob;
+import io.crossdock.execution.operator.MorselSource;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.IoClass;
 import java.io.IOException;

@@ -173,9 +173,12 @@ final class RowGroupQueue {
     FileSplit split = ((Split.File) morsel.split()).file();
     Section section = Section.ofSplit(split);
     // A filtered copy has only one split of its file.
-    boolean isSameFile = lastSplit != null && lastSplit.section().blob().equals(section.blob())
-       && !(split.hint() instanceof SplitHint.FilteredCopy)
-       && !(((Split.File) lastSplit.morsel().split()).file().hint() instanceof SplitHint.FilteredCopy);
+    boolean isSameFile =
+        lastSplit != null
+            && lastSplit.section().blob().equals(section.blob())
+            && !(split.hint() instanceof SplitHint.FilteredCopy)
+            && !(((Split.File) lastSplit.morsel().split()).file().hint()
+                instanceof SplitHint.FilteredCopy);
     lastSplit =
         new OpeningSplit(
             morsel,
@@ -188,15 +191,16 @@ final class RowGroupQueue {
   /** Opens the copy of {@code split} if it has an available one, and otherwise its file. */
   private CompletableFuture<ScanFile> openSplit(FileSplit split, Blob key) {
     SplitHint hint = split.hint();
-    if (!((hint instanceof SplitHint.FilteredCopy filtered ? filtered.file() : hint) instanceof SplitHint.SortedCopy(String location, long sizeBytes))) {
+    if (!((hint instanceof SplitHint.FilteredCopy filtered ? filtered.file() : hint)
+        instanceof SplitHint.SortedCopy(String location, long sizeBytes))) {
       return openFile(split, key);
     }
     Blob copy = new Blob(location, sizeBytes, 0);
-    FileSplit copySplit = FileSplit.ofFile(location, sizeBytes, 0, null).withHint(hint, split.rowCount());
+    FileSplit copySplit =
+        FileSplit.ofFile(location, sizeBytes, 0, null).withHint(hint, split.rowCount());
     return loader
         .probeCopy(copy)
-        .thenCompose(
-            _ -> openFile(copySplit, copy))
+        .thenCompose(_ -> openFile(copySplit, copy))
         .exceptionallyCompose(_ -> openFile(split, key));
   }
 

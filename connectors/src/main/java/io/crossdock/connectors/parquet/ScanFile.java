@@ -1,7 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.plan.BucketFilter;
-import io.crossdock.plan.Expression;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.ColumnBounds;
@@ -13,6 +11,8 @@ import io.crossdock.parquet.format.ParquetFormatException;
 import io.crossdock.parquet.pruning.PageIndex;
 import io.crossdock.parquet.read.FieldReader;
 import io.crossdock.parquet.read.StatisticsDecoder;
+import io.crossdock.plan.BucketFilter;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
@@ -81,7 +81,9 @@ final class ScanFile {
 
   /** Returns whether the file is a copy of only the rows that pass {@code conjunct}. */
   boolean isFilteredBy(Expression conjunct) {
-    return key.isSortedCopy() && split.hint() instanceof SplitHint.FilteredCopy && BucketFilter.isBucketFilter(conjunct);
+    return key.isSortedCopy()
+        && split.hint() instanceof SplitHint.FilteredCopy
+        && BucketFilter.isBucketFilter(conjunct);
   }
 
   private static boolean isMetadataColumn(TableColumn column) {

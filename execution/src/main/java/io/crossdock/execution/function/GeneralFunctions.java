@@ -114,7 +114,9 @@ final class GeneralFunctions {
             "1, or error 23514 of `REPLACE WHERE` unless the condition is true.")
         .add("boolean -> bigint", _ -> GeneralFunctions::checkReplacementRows, ACCEPTS_NULL);
     table
-        .define("check_exact_group", "True, or error 22000 if the argument is true: a top-N has selected a bound instead of a group.")
+        .define(
+            "check_exact_group",
+            "True, or error 22000 if the argument is true: a top-N has selected a bound instead of a group.")
         .add("boolean -> boolean", _ -> GeneralFunctions::checkExactGroups);
     table
         .define(

@@ -3,7 +3,8 @@ package io.crossdock.faulttests.promises;
 /**
  * UPDATE, DELETE, MERGE and REPLACE WHERE on the table of {@link StreamOutput#REWRITTEN_INGEST},
  * beside its sink and its compaction. Each gives the rows with partition index -1 a new write id,
- * so those rows are checked as a register, and the other rows as the output of a sink. The table has deletion vectors; that of {@link IsolationStatements} is copy-on-write.
+ * so those rows are checked as a register, and the other rows as the output of a sink. The table
+ * has deletion vectors; that of {@link IsolationStatements} is copy-on-write.
  */
 final class RewriteStatements {
   static final String READ_QUERY =

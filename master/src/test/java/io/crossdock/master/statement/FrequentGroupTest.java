@@ -1,23 +1,22 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.storage.Counter;
-import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
+import io.crossdock.storage.Counter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+
 /** Compares the top-N plans that rely on frequent groups with the ordinary plan. */
 @Timeout(240)
 class FrequentGroupTest {
@@ -34,7 +33,9 @@ class FrequentGroupTest {
     cluster = new InProcessCluster(directory, 1, 2);
     session = cluster.openSession("master-1");
     runSql(session, "SET size_estimate_factor = 100");
-    runSql(session, "CREATE TABLE payments AS SELECT i * 7919 % 150000 AS id, i % 3 AS fee FROM generate_series(0::bigint, 149999) g(i)");
+    runSql(
+        session,
+        "CREATE TABLE payments AS SELECT i * 7919 % 150000 AS id, i % 3 AS fee FROM generate_series(0::bigint, 149999) g(i)");
   }
 
   @AfterAll
@@ -115,10 +116,13 @@ class FrequentGroupTest {
     waitForCopies(query);
     runSql(session, "DELETE FROM changed WHERE day = 1 AND visitor > 50 AND visitor < 64");
     assertThat(checkQuery(query)).contains(CHECK);
-    runSql(session, "INSERT INTO changed SELECT i, 4, 'p0', 1, 1000000 + i % 2000 FROM generate_series(1, 6000) g(i)");
+    runSql(
+        session,
+        "INSERT INTO changed SELECT i, 4, 'p0', 1, 1000000 + i % 2000 FROM generate_series(1, 6000) g(i)");
     assertThat(checkQuery(query)).contains(CHECK);
     // A few rows make this group the largest, although the sample has not seen it.
-    runSql(session, "INSERT INTO changed SELECT i, 4, 'new', 1, 7 FROM generate_series(1, 2000) g(i)");
+    runSql(
+        session, "INSERT INTO changed SELECT i, 4, 'new', 1, 7 FROM generate_series(1, 2000) g(i)");
     checkQuery(query);
     assertThat(runSql(session, query).getFirst()).isEqualTo("7|new|2000|2000");
   }
@@ -147,7 +151,8 @@ class FrequentGroupTest {
         "nulls_last | sum(nullif(p.fee, 1) + 1) | DESC NULLS LAST | true",
         "outlier | sum(CASE WHEN v.id = 1001 THEN 1000000 ELSE p.fee + 1 END) | DESC | false"
       })
-  void totalsTheOtherGroupsOfAJoinByBucket(String table, String measure, String order, boolean holds) {
+  void totalsTheOtherGroupsOfAJoinByBucket(
+      String table, String measure, String order, boolean holds) {
     createVisits(table);
     String query =
         "SELECT v.visitor, v.page, %s AS n, min(p.fee) FROM %s v JOIN payments p ON p.id = v.id AND p.fee <> v.amount GROUP BY 1, 2 ORDER BY n %s, 1, 2 LIMIT 10"

@@ -13,8 +13,10 @@ public sealed interface SplitHint {
   record SortedCopy(String location, long sizeBytes) implements SplitHint {
     public static final String LOCATION_PREFIX = "derived://";
 
-    public static SortedCopy ofEntry(String holderAddress, String entryId, String sourcePath, long sizeBytes) {
-      return new SortedCopy(LOCATION_PREFIX + holderAddress + "/" + entryId + "/" + sourcePath, sizeBytes);
+    public static SortedCopy ofEntry(
+        String holderAddress, String entryId, String sourcePath, long sizeBytes) {
+      return new SortedCopy(
+          LOCATION_PREFIX + holderAddress + "/" + entryId + "/" + sourcePath, sizeBytes);
     }
   }
 

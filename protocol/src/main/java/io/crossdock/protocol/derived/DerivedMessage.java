@@ -1,13 +1,12 @@
 package io.crossdock.protocol.derived;
 
-import io.crossdock.plan.PlanNode.TableScan;
-import io.crossdock.plan.PlanNode;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.SplitHint;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A message to the worker that builds or holds entries. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -18,7 +17,12 @@ public sealed interface DerivedMessage {
    * @param gainRatio the saving of one use, divided by the cost of the build
    * @param filteredScan for a filtered copy, the scan of its rows
    */
-  record BuildEntry(EntrySpec spec, long rowCount, double gainRatio, EvaluationContext context, PlanNode.@Nullable TableScan filteredScan)
+  record BuildEntry(
+      EntrySpec spec,
+      long rowCount,
+      double gainRatio,
+      EvaluationContext context,
+      PlanNode.@Nullable TableScan filteredScan)
       implements DerivedMessage {
     public BuildEntry(EntrySpec spec, long rowCount, double gainRatio, EvaluationContext context) {
       this(spec, rowCount, gainRatio, context, null);

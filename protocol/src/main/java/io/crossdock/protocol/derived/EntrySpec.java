@@ -12,7 +12,8 @@ import java.util.Set;
  * @param filterDigest identifies the filter of a filtered copy, whose source is one split; empty
  *     for the other kinds
  */
-public record EntrySpec(Kind kind, FileSplit source, TableColumn key, Set<TableColumn> columns, String filterDigest) {
+public record EntrySpec(
+    Kind kind, FileSplit source, TableColumn key, Set<TableColumn> columns, String filterDigest) {
   /** The format of an entry. */
   public enum Kind {
     SORTED_COPY,
@@ -38,7 +39,7 @@ public record EntrySpec(Kind kind, FileSplit source, TableColumn key, Set<TableC
     return kind == other.kind
         && source.equals(other.source)
         && key.equals(other.key)
-&& filterDigest.equals(other.filterDigest)
+        && filterDigest.equals(other.filterDigest)
         && columns.containsAll(other.columns);
   }
 }

@@ -1,8 +1,9 @@
 package io.crossdock.protocol.derived;
 
+import io.crossdock.plan.table.TableColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.table.TableColumn;
+
 /**
  * What the masters know of the groups of a table by some columns. A master sends each new summary
  * to the others. One-way.
@@ -17,7 +18,12 @@ import io.crossdock.plan.table.TableColumn;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record GroupSummary(
-    Key key, long[] fileHashes, int @Nullable [] buckets, double[] rowShares, long maxOtherRowCount, long addedRowCount) {
+    Key key,
+    long[] fileHashes,
+    int @Nullable [] buckets,
+    double[] rowShares,
+    long maxOtherRowCount,
+    long addedRowCount) {
   /** The group keys are in the order of their field ids. */
   public record Key(String tableName, List<TableColumn> columns) {}
 }

@@ -188,7 +188,11 @@ public final class DerivedScans {
             file.path(),
             new Split.File(
                 file.withHint(
-                    SplitHint.SortedCopy.ofEntry(held.holder().getRemoteAddress().toString(), held.entry().id(), file.path(), held.entry().sizeBytes()),
+                    SplitHint.SortedCopy.ofEntry(
+                        held.holder().getRemoteAddress().toString(),
+                        held.entry().id(),
+                        file.path(),
+                        held.entry().sizeBytes()),
                     (long) Math.ceil(MAX_COPY_SELECTIVITY * file.rowCount()))));
       }
     }

@@ -1,18 +1,19 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.rpc.Connection;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.function.Supplier;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.protocol.derived.GroupSummary;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
-import io.crossdock.rpc.Transport;
+import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import com.github.benmanes.caffeine.cache.Cache;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** The {@link GroupSummary}s in a master's memory. Thread-safe. */
 public final class GroupSummaries {
   private static final Duration TIMEOUT = Duration.ofHours(25);
@@ -41,7 +42,8 @@ public final class GroupSummaries {
           .executor(Runnable::run)
           .maximumWeight(MAX_BYTES)
           .<GroupSummary.Key, GroupSummary>weigher((_, summary) ->
-              MIN_SUMMARY_BYTES + Long.BYTES * (summary.fileHashes().length + 2 * summary.rowShares().length))
+              MIN_SUMMARY_BYTES
+                  + Long.BYTES * (summary.fileHashes().length + 2 * summary.rowShares().length))
           .expireAfterAccess(TIMEOUT)
           .build();
   private final Cache<PlanKind, Integer> credits =
@@ -53,7 +55,8 @@ public final class GroupSummaries {
 
   GroupSummaries(Transport transport, Supplier<List<Connection>> peers) {
     this.peers = peers;
-    transport.registerHandler(GroupSummary.class, (summary, _) -> summaries.put(summary.key(), summary));
+    transport.registerHandler(
+        GroupSummary.class, (summary, _) -> summaries.put(summary.key(), summary));
   }
 
   public @Nullable GroupSummary findSummary(GroupSummary.Key key) {
@@ -89,6 +92,11 @@ public final class GroupSummaries {
   public void recordOutcome(PlanKind kind, boolean isSuccess) {
     credits
         .asMap()
-        .compute(kind, (_, credit) -> Math.min(MAX_CREDIT, Objects.requireNonNullElse(credit, INITIAL_CREDIT) + (isSuccess ? 1 : -1)));
+        .compute(
+            kind,
+            (_, credit) ->
+                Math.min(
+                    MAX_CREDIT,
+                    Objects.requireNonNullElse(credit, INITIAL_CREDIT) + (isSuccess ? 1 : -1)));
   }
 }

@@ -1,7 +1,5 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
-import io.crossdock.sql.optimizer.cost.GroupAdvisor;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -13,6 +11,7 @@ import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
 import io.crossdock.sql.optimizer.cost.FilterSampler;
+import io.crossdock.sql.optimizer.cost.GroupAdvisor;
 import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.sql.optimizer.join.HiddenKeyRewriter;
 import io.crossdock.sql.optimizer.join.JoinPlanner;
@@ -36,6 +35,7 @@ import io.crossdock.sql.optimizer.rule.WindowAggregationRewriter;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
 import io.crossdock.sql.optimizer.stage.KeyedScanSharing;
 import io.crossdock.sql.optimizer.stage.MaterializationPlanner;
 import io.crossdock.sql.optimizer.stage.NotInPartitioner;
@@ -101,7 +101,9 @@ public final class Optimizer {
         new MetadataRewriter(scanPlanner).rewritePlan(rewritePlan(result, estimator, stagePlanner));
     GroupAdvisor groupAdvisor = feedback.getGroupAdvisor();
     PlanNode speculative =
-        groupAdvisor != null && settings.isEnabled(Rewrite.FREQUENT_GROUPS) && settings.isEnabled(Rewrite.TOP_N_AGGREGATION)
+        groupAdvisor != null
+                && settings.isEnabled(Rewrite.FREQUENT_GROUPS)
+                && settings.isEnabled(Rewrite.TOP_N_AGGREGATION)
             ? new FrequentGroupRewriter(estimator, idAllocator, groupAdvisor).rewritePlan(result)
             : result;
     if (speculative != result) {

@@ -1,6 +1,5 @@
 package io.crossdock.worker.context;
 
-import io.crossdock.plan.BucketFilter;
 import io.crossdock.connectors.Connector;
 import io.crossdock.connectors.SeriesConnector;
 import io.crossdock.connectors.cache.BlobCache;
@@ -13,6 +12,7 @@ import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.ScanMorsel;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.BucketFilter;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SecretCipher;

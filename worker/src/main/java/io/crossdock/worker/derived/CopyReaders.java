@@ -1,14 +1,13 @@
 package io.crossdock.worker.derived;
 
-import io.crossdock.plan.EvaluationContext;
-import io.crossdock.execution.operator.MorselSource;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.PlanNode;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.exchange.Lanes;
+import io.crossdock.execution.operator.MorselSource;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.SplitHint;
 import io.crossdock.protocol.derived.DerivedMessage.ReadEntry;
 import io.crossdock.rpc.Lane;
@@ -24,10 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the sorted and filtered copies of this worker and of others. Every failure is a plain {@link
- * IOException}, so that the task is retried. Thread-safe.
+ * Reads the sorted and filtered copies of this worker and of others. Every failure is a plain
+ * {@link IOException}, so that the task is retried. Thread-safe.
  */
 public final class CopyReaders implements CopyOpener {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(4);

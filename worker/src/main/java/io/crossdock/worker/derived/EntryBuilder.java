@@ -1,6 +1,5 @@
 package io.crossdock.worker.derived;
 
-import java.util.Objects;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Pipeline;
@@ -28,6 +27,7 @@ import io.crossdock.worker.context.WorkerContext;
 import io.crossdock.worker.derived.StoredEntry.FileEntry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,8 @@ final class EntryBuilder {
   }
 
   FileEntry buildEntry() throws IOException {
-    PlanNode.TableScan scan = Objects.requireNonNullElseGet(request.filteredScan(), this::createScan);
+    PlanNode.TableScan scan =
+        Objects.requireNonNullElseGet(request.filteredScan(), this::createScan);
     List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
     try (TaskContext context =
         new TaskContext(
@@ -94,14 +95,13 @@ final class EntryBuilder {
     List<TableColumn> columns =
         Stream.concat(Stream.of(spec.key()), spec.columns().stream()).distinct().toList();
     IdAllocator ids = new IdAllocator();
-    return
-        PlanNode.TableScan.of(
-            0,
-            new ScanSource.ParquetFiles(spec.source().path()),
-            columns.stream()
-                .map(column ->
-                    new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
-                .toList());
+    return PlanNode.TableScan.of(
+        0,
+        new ScanSource.ParquetFiles(spec.source().path()),
+        columns.stream()
+            .map(column ->
+                new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
+            .toList());
   }
 
   private FileEntry describeEntry(@Nullable KeyIndex index) {

@@ -1,9 +1,8 @@
 package io.crossdock.worker.derived;
 
-import io.crossdock.worker.derived.StoredEntry.FileEntry;
-import io.crossdock.protocol.derived.EntrySpec;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import io.crossdock.protocol.derived.EntrySpec;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.LocalFiles;
 import java.io.IOException;

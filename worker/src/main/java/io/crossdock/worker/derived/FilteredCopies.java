@@ -1,33 +1,35 @@
 package io.crossdock.worker.derived;
 
-import io.crossdock.execution.operator.MorselSource;
-import io.crossdock.storage.FeatureFlag;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.table.SplitHint;
-import io.crossdock.rpc.RecordCodec;
-import io.crossdock.vector.ScalarValue;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import io.crossdock.protocol.derived.EntrySpec;
+import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.ScanMorsel;
-import io.crossdock.rpc.Transport;
-import java.util.HashMap;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.table.TableColumn;
-import static java.util.Objects.requireNonNull;
-import io.crossdock.storage.Counter;
-import io.crossdock.plan.EvaluationContext;
-import java.util.List;
-import io.crossdock.plan.Split;
 import io.crossdock.plan.BucketFilter;
-import java.util.stream.Collectors;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.table.FileSplit;
-import java.util.ArrayList;
 import io.crossdock.plan.Column;
-import java.util.Set;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.SplitHint;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.derived.DerivedMessage;
+import io.crossdock.protocol.derived.EntrySpec;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.rpc.Transport;
+import io.crossdock.storage.Counter;
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /**
  * Replaces the splits of a scan with a {@link BucketFilter} by local copies of their passing rows,
  * and requests the missing copies. No master knows them. Thread-safe. See
@@ -84,8 +86,13 @@ final class FilteredCopies {
         sources.put(column.column(), column.source());
         columnsBySource.put(column.source(), column.column());
       }
-      keys = filter.operand().getChildren().stream().skip(1).map(key -> requireNonNull(sources.get(key))).toList();
-      Hasher hasher = Hashing.sha256().newHasher().putBytes(RecordCodec.encode(new KeyColumns(keys)));
+      keys =
+          filter.operand().getChildren().stream()
+              .skip(1)
+              .map(key -> requireNonNull(sources.get(key)))
+              .toList();
+      Hasher hasher =
+          Hashing.sha256().newHasher().putBytes(RecordCodec.encode(new KeyColumns(keys)));
       for (ScalarValue bucket : filter.values()) {
         hasher.putLong(bucket instanceof ScalarValue.LongValue(long value) ? value : -1);
       }
@@ -101,7 +108,12 @@ final class FilteredCopies {
         return morsel;
       }
       EntrySpec spec =
-          new EntrySpec(EntrySpec.Kind.FILTERED_COPY, split, keys.getFirst(), columnsBySource.keySet(), digest);
+          new EntrySpec(
+              EntrySpec.Kind.FILTERED_COPY,
+              split,
+              keys.getFirst(),
+              columnsBySource.keySet(),
+              digest);
       StoredEntry.FileEntry copy = store.findFilteredCopy(spec);
       if (copy == null || !copy.getSpec().coversSpec(spec)) {
         requestBuild(spec, copy == null ? Set.of() : copy.getSpec().columns());
@@ -111,24 +123,31 @@ final class FilteredCopies {
       SplitHint hint =
           new SplitHint.FilteredCopy(
               SplitHint.SortedCopy.ofEntry(
-                  transport.getLocalAddress().toString(), copy.getId(), split.path(), copy.getSizeBytes()));
+                  transport.getLocalAddress().toString(),
+                  copy.getId(),
+                  split.path(),
+                  copy.getSizeBytes()));
       return new ScanMorsel(new Split.File(split.withHint(hint, split.rowCount())), 0, 1);
     }
 
     /** Keeps the {@code storedColumns} of earlier scans, unless their name or type has changed. */
     private void requestBuild(EntrySpec spec, Set<TableColumn> storedColumns) {
       List<PlanNode.ScanColumn> columns = new ArrayList<>();
-      columnsBySource.forEach((source, column) -> columns.add(new PlanNode.ScanColumn(column, source)));
+      columnsBySource.forEach(
+          (source, column) -> columns.add(new PlanNode.ScanColumn(column, source)));
       int nextId = columnsBySource.values().stream().mapToInt(Column::id).max().orElseThrow() + 1;
       for (TableColumn stored : storedColumns) {
         if (spec.columns().stream()
-            .noneMatch(other -> other.fieldId() == stored.fieldId() || other.name().equals(stored.name()))) {
-          columns.add(new PlanNode.ScanColumn(new Column(nextId++, stored.name(), stored.type()), stored));
+            .noneMatch(other ->
+                other.fieldId() == stored.fieldId() || other.name().equals(stored.name()))) {
+          columns.add(
+              new PlanNode.ScanColumn(new Column(nextId++, stored.name(), stored.type()), stored));
         }
       }
       builds.addRequest(
           new DerivedMessage.BuildEntry(
-              spec.withColumns(columns.stream().map(PlanNode.ScanColumn::source).collect(Collectors.toSet())),
+              spec.withColumns(
+                  columns.stream().map(PlanNode.ScanColumn::source).collect(Collectors.toSet())),
               spec.source().rowCount() / SOURCE_ROWS_PER_ROW,
               GAIN_RATIO,
               context,

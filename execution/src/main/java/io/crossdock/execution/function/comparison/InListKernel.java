@@ -1,6 +1,5 @@
 package io.crossdock.execution.function.comparison;
 
-import java.util.Arrays;
 import static io.crossdock.execution.function.kernel.Kernels.resetBooleans;
 import static io.crossdock.vector.Decimals.getLow;
 
@@ -13,6 +12,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ValueOrder;
 import io.crossdock.vector.VectorHasher;
 import io.crossdock.vector.memory.HeapGuard;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -1,42 +1,44 @@
 package io.crossdock.master.statement.query;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import io.crossdock.plan.Column;
-import java.util.Optional;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.ComparisonOperator;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.rpc.RecordCodec;
-import io.crossdock.vector.ScalarValue;
-import java.util.Map;
-import io.crossdock.protocol.derived.GroupSummary;
-import com.google.common.hash.Hashing;
-import io.crossdock.sql.decorrelation.LogicalNodes;
-import java.util.HashMap;
-import io.crossdock.scheduler.derived.GroupSummaries;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
-import io.crossdock.plan.table.TableColumn;
 import static java.util.Objects.requireNonNull;
-import io.crossdock.plan.SortKey;
-import io.crossdock.vector.DataType;
-import java.util.List;
-import io.crossdock.plan.Split;
-import io.crossdock.plan.BucketFilter;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.AggregateCall;
-import io.crossdock.plan.table.FileSplit;
-import java.util.ArrayList;
-import io.crossdock.sql.optimizer.cost.GroupAdvisor;
-import io.crossdock.plan.IdAllocator;
-import io.crossdock.scheduler.derived.GroupSummaries.PlanKind;
-import com.google.common.primitives.Doubles;
-import com.google.common.collect.ListMultimap;
+
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Doubles;
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.BucketFilter;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.protocol.derived.GroupSummary;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.scheduler.derived.GroupSummaries;
+import io.crossdock.scheduler.derived.GroupSummaries.PlanKind;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.optimizer.cost.GroupAdvisor;
+import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Finds the frequent groups of a table for one statement. The second statement that needs them
- * runs the jobs that summarize the table, and later ones scan only new files. Not thread-safe. See
+ * Finds the frequent groups of a table for one statement. The second statement that needs them runs
+ * the jobs that summarize the table, and later ones scan only new files. Not thread-safe. See
  * journal/frequent-groups.md.
  */
 public final class GroupSummarizer implements GroupAdvisor {
@@ -78,27 +80,35 @@ public final class GroupSummarizer implements GroupAdvisor {
   /** {@code evaluator} is null for a plan that is only displayed, which changes no summary. */
   GroupSummarizer(PlannedQuery query, StatementScope scope, @Nullable PlanEvaluator evaluator) {
     this.query = query;
- ids = query.ids();
+    ids = query.ids();
     this.scope = scope;
     this.evaluator = evaluator;
     summaries = scope.services().derivedCatalog().getGroupSummaries();
   }
 
-
   @Override
   public @Nullable FrequentGroups findGroups(
-      ScanSource.IcebergTable table, List<TableColumn> keys, long rank, double minRowShare, boolean needsBound) {
+      ScanSource.IcebergTable table,
+      List<TableColumn> keys,
+      long rank,
+      double minRowShare,
+      boolean needsBound) {
     // The plan shows what the rows outside the statement's filters are like.
-    if (query.hasHiddenRows() || query.hasHiddenScans() || !AnalyzedPlanPrinter.canReadScans(query.logical().root(), scope)) {
+    if (query.hasHiddenRows()
+        || query.hasHiddenScans()
+        || !AnalyzedPlanPrinter.canReadScans(query.logical().root(), scope)) {
       return null;
     }
     PlanKind kind = new PlanKind(new GroupSummary.Key(table.name(), keys), needsBound);
     return results
         .computeIfAbsent(
             kind,
-            _ -> summaries.hasCredit(kind)
-                ? Optional.ofNullable(new TableGroups(table, kind.key()).findGroups(rank, minRowShare, needsBound))
-                : Optional.empty())
+            _ ->
+                summaries.hasCredit(kind)
+                    ? Optional.ofNullable(
+                        new TableGroups(table, kind.key())
+                            .findGroups(rank, minRowShare, needsBound))
+                    : Optional.empty())
         .orElse(null);
   }
 
@@ -124,14 +134,18 @@ public final class GroupSummarizer implements GroupAdvisor {
       this.key = key;
       columns =
           key.columns().stream()
-              .map(column -> new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
+              .map(column ->
+                  new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
               .toList();
       input = scope.getScanPlanner().planInput(createScan(table));
       long fileHash = 0;
       for (Split split : input.listSplits()) {
         FileSplit file = ((Split.File) split).file();
         if (file.startOffset() == 0) {
-          fileHash = Hashing.farmHashFingerprint64().hashBytes(RecordCodec.encode(file.extendToFile(0))).asLong();
+          fileHash =
+              Hashing.farmHashFingerprint64()
+                  .hashBytes(RecordCodec.encode(file.extendToFile(0)))
+                  .asLong();
           // Another writer can add one file to a table twice.
           hasRepeatedFile |= files.containsKey(fileHash);
         }
@@ -163,7 +177,10 @@ public final class GroupSummarizer implements GroupAdvisor {
         return null;
       }
       List<ScalarValue> buckets =
-          Arrays.stream(requireNonNull(summary.buckets())).sorted().<ScalarValue>mapToObj(ScalarValue.LongValue::new).toList();
+          Arrays.stream(requireNonNull(summary.buckets()))
+              .sorted()
+              .<ScalarValue>mapToObj(ScalarValue.LongValue::new)
+              .toList();
       long bound = needsBound ? findBound(summary, buckets) : Long.MAX_VALUE;
       return new FrequentGroups(buckets, Doubles.asList(summary.rowShares()), bound);
     }
@@ -175,36 +192,54 @@ public final class GroupSummarizer implements GroupAdvisor {
         return null;
       }
       if (summary == null
-          || summary.addedRowCount() + selectNewFiles(summary).estimateRowCount() > MAX_NEW_ROW_SHARE * input.estimateRowCount()) {
+          || summary.addedRowCount() + selectNewFiles(summary).estimateRowCount()
+              > MAX_NEW_ROW_SHARE * input.estimateRowCount()) {
         if (evaluator != null) {
-          summaries.publishSummary(new GroupSummary(key, listFileHashes(), null, new double[0], Long.MAX_VALUE, 0));
+          summaries.publishSummary(
+              new GroupSummary(key, listFileHashes(), null, new double[0], Long.MAX_VALUE, 0));
         }
         return null;
       }
-      return summary.buckets() != null ? summary : evaluator == null ? null : summaries.tryBuild(key, this::sampleGroups);
+      return summary.buckets() != null
+          ? summary
+          : evaluator == null ? null : summaries.tryBuild(key, this::sampleGroups);
     }
 
     private GroupSummary sampleGroups() {
       long rowCount = input.estimateRowCount();
-      long sampleRowCount = Math.clamp(rowCount / PREFERRED_SAMPLE_INTERVAL, MIN_SAMPLE_ROW_COUNT, MAX_SAMPLE_ROW_COUNT);
-      int interval = (int) Math.max(rowCount / sampleRowCount, Math.min(MIN_SAMPLE_INTERVAL, input.countSplits() / MIN_SAMPLE_INTERVAL));
+      long sampleRowCount =
+          Math.clamp(
+              rowCount / PREFERRED_SAMPLE_INTERVAL, MIN_SAMPLE_ROW_COUNT, MAX_SAMPLE_ROW_COUNT);
+      int interval =
+          (int)
+              Math.max(
+                  rowCount / sampleRowCount,
+                  Math.min(MIN_SAMPLE_INTERVAL, input.countSplits() / MIN_SAMPLE_INTERVAL));
       PlanNode.TableScan scan = createScan(interval > 1 ? table.selectSample(interval) : table);
       PlanNode counts = countBuckets(scan, BucketFilter.BUCKET_COUNT);
       Column bucket = counts.getOutputColumns().getFirst();
       Column count = counts.getOutputColumns().getLast();
       Expression isRepeated =
-          new Expression.Comparison(ComparisonOperator.GREATER_OR_EQUAL, count, Expression.Literal.ofLong(count.type(), MIN_SAMPLED_COUNT));
+          new Expression.Comparison(
+              ComparisonOperator.GREATER_OR_EQUAL,
+              count,
+              Expression.Literal.ofLong(count.type(), MIN_SAMPLED_COUNT));
       // The total order gives all masters the same groups, so that they share the workers' copies.
       PlanNode.Sort sorted =
-          new PlanNode.Sort(new PlanNode.Filter(counts, isRepeated), List.of(new SortKey(count, false, false), SortKey.ofAscending(bucket)));
+          new PlanNode.Sort(
+              new PlanNode.Filter(counts, isRepeated),
+              List.of(new SortKey(count, false, false), SortKey.ofAscending(bucket)));
       ScanInput sample = scope.getScanPlanner().planInput(scan);
-      List<List<ScalarValue>> rows = runQuery(new PlanNode.Limit(sorted, 0, MAX_GROUP_COUNT), sample);
+      List<List<ScalarValue>> rows =
+          runQuery(new PlanNode.Limit(sorted, 0, MAX_GROUP_COUNT), sample);
       double sampledRowCount = (double) sample.estimateRowCount();
       return new GroupSummary(
           key,
           listFileHashes(),
           rows.stream().mapToInt(row -> (int) readLong(row.getFirst())).toArray(),
-          rows.stream().mapToDouble(row -> (double) readLong(row.getLast()) / sampledRowCount).toArray(),
+          rows.stream()
+              .mapToDouble(row -> (double) readLong(row.getLast()) / sampledRowCount)
+              .toArray(),
           Long.MAX_VALUE,
           0);
     }
@@ -228,34 +263,47 @@ public final class GroupSummarizer implements GroupAdvisor {
       GroupSummary extended =
           summaries.tryBuild(
               key,
-              () -> new GroupSummary(
-                  key,
-                  listFileHashes(),
-                  summary.buckets(),
-                  summary.rowShares(),
-                  coveredBound + countOtherRows(uncovered, buckets),
-                  hasBound ? summary.addedRowCount() + rowCount : 0));
+              () ->
+                  new GroupSummary(
+                      key,
+                      listFileHashes(),
+                      summary.buckets(),
+                      summary.rowShares(),
+                      coveredBound + countOtherRows(uncovered, buckets),
+                      hasBound ? summary.addedRowCount() + rowCount : 0));
       return extended == null ? Long.MAX_VALUE : extended.maxOtherRowCount();
     }
 
     private long countOtherRows(ScanInput splits, List<ScalarValue> buckets) {
       PlanNode counts =
           countBuckets(
-              new PlanNode.Filter(createScan(table), new Expression.Not(FrequentGroupRewriter.createFilter(columns, buckets))),
+              new PlanNode.Filter(
+                  createScan(table),
+                  new Expression.Not(FrequentGroupRewriter.createFilter(columns, buckets))),
               BOUND_BUCKET_COUNT);
       AggregateCall maximum =
-          AggregateCall.of(ids.createColumn("max", DataType.BIGINT), "max", List.of(counts.getOutputColumns().getLast()));
+          AggregateCall.of(
+              ids.createColumn("max", DataType.BIGINT),
+              "max",
+              List.of(counts.getOutputColumns().getLast()));
       ScalarValue count =
-          runQuery(LogicalNodes.createAggregate(counts, List.of(), List.of(maximum)), splits).getFirst().getFirst();
+          runQuery(LogicalNodes.createAggregate(counts, List.of(), List.of(maximum)), splits)
+              .getFirst()
+              .getFirst();
       return count.isNull() ? 0 : readLong(count);
     }
 
     private PlanNode countBuckets(PlanNode rows, int bucketCount) {
       Column bucket = ids.createColumn("bucket", DataType.INTEGER);
       return LogicalNodes.createAggregate(
-          new PlanNode.Project(rows, List.of(new PlanNode.Assignment(bucket, FrequentGroupRewriter.hashKeys(bucketCount, columns)))),
+          new PlanNode.Project(
+              rows,
+              List.of(
+                  new PlanNode.Assignment(
+                      bucket, FrequentGroupRewriter.hashKeys(bucketCount, columns)))),
           List.of(bucket),
-          List.of(AggregateCall.of(ids.createColumn("count", DataType.BIGINT), "count", List.of())));
+          List.of(
+              AggregateCall.of(ids.createColumn("count", DataType.BIGINT), "count", List.of())));
     }
   }
 

@@ -1,14 +1,15 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.scheduler.stage.JobPlan;
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.scheduler.job.JobRegistry;
+import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
@@ -104,13 +105,20 @@ public final class PlanEvaluator {
     trackPlanning(scope, cancellation);
     hasHiddenRows = hasHiddenRows || !AnalyzedPlanPrinter.canReadScans(root, scope);
     KeyedSourceRanges.pinRanges(
-        root, ids, scope, (query, consumer) -> runQuery(query, null, ids, scope, cancellation, consumer));
+        root,
+        ids,
+        scope,
+        (query, consumer) -> runQuery(query, null, ids, scope, cancellation, consumer));
     runQuery(root, null, ids, scope, cancellation, rowConsumer);
   }
 
   /** Runs a plan whose only scan reads {@code input}, and whose result the user may know. */
   void evaluateOnSplits(
-      PlanNode root, ScanInput input, IdAllocator ids, StatementScope scope, Consumer<List<ScalarValue>> rowConsumer) {
+      PlanNode root,
+      ScanInput input,
+      IdAllocator ids,
+      StatementScope scope,
+      Consumer<List<ScalarValue>> rowConsumer) {
     trackPlanning(scope, requireNonNull(cancellation));
     runQuery(root, input, ids, scope, cancellation, rowConsumer);
   }

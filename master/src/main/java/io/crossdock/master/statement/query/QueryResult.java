@@ -95,7 +95,15 @@ public final class QueryResult implements StatementResult {
             .jobs()
             .findStatementId(cancellation)
             .orElseGet(scope.services().context().ownership()::generateJobId);
-    return startJob(jobId, sql, columns, resolveSplits(plan, scope), replanner, defaultClass, scope, cancellation);
+    return startJob(
+        jobId,
+        sql,
+        columns,
+        resolveSplits(plan, scope),
+        replanner,
+        defaultClass,
+        scope,
+        cancellation);
   }
 
   /** Starts a job after which the statement continues; see {@link TrackedJob#markAsStep}. */

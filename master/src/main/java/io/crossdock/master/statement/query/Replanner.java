@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -16,6 +15,7 @@ import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.sql.optimizer.cost.SizeFeedback.SizeCheck;
 import io.crossdock.sql.optimizer.cost.SubplanKey;
 import io.crossdock.sql.optimizer.settings.Rewrite;
+import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
 import io.crossdock.vector.QueryException;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +68,10 @@ public final class Replanner {
   /** Returns the plan that an execution of {@code query} would start with. Runs no job. */
   public static DistributedPlan describePlan(PlannedQuery query, StatementScope scope) {
     return query.distribute(
-        query.logical().root(), scope, false, new SizeFeedback(new GroupSummarizer(query, scope, null)));
+        query.logical().root(),
+        scope,
+        false,
+        new SizeFeedback(new GroupSummarizer(query, scope, null)));
   }
 
   /**
@@ -171,7 +174,8 @@ public final class Replanner {
    * Returns the job that replaces {@code job}, or null unless its {@code failure} can be that of a
    * speculative plan: its check, or an overflow of a bound.
    */
-  @Nullable RunningJob restartIfSpeculative(TrackedJob tracked, RunningJob job, QueryException failure) {
+  @Nullable RunningJob restartIfSpeculative(
+      TrackedJob tracked, RunningJob job, QueryException failure) {
     Input planned = input;
     if (planned == null
         || summarizer == null
@@ -184,7 +188,9 @@ public final class Replanner {
     feedback = feedback.withoutGroupAdvisor();
     restartCount++;
     return tracked.restartWithPlan(
-        job, planned.resolver.apply(planned.query.distribute(planned.root, planned.scope, false, feedback)));
+        job,
+        planned.resolver.apply(
+            planned.query.distribute(planned.root, planned.scope, false, feedback)));
   }
 
   /** Returns the checks by stage id. A scan that the optimizer adds has another id in each plan. */

@@ -1,10 +1,11 @@
 package io.crossdock.sql.optimizer.cost;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.ScalarValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The optimizer's view of the most frequent groups of tables. Calls can run jobs. */
 public interface GroupAdvisor {
   /**
@@ -24,5 +25,9 @@ public interface GroupAdvisor {
    * @param needsBound whether {@link FrequentGroups#maxOtherRowCount} is worth a scan
    */
   @Nullable FrequentGroups findGroups(
-      ScanSource.IcebergTable table, List<TableColumn> keys, long rank, double minRowShare, boolean needsBound);
+      ScanSource.IcebergTable table,
+      List<TableColumn> keys,
+      long rank,
+      double minRowShare,
+      boolean needsBound);
 }

@@ -1,10 +1,10 @@
 package io.crossdock.sql.optimizer.cost;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the plans of one statement with its executions. A plan lists the estimates on which its

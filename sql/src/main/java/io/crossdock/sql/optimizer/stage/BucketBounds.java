@@ -1,7 +1,5 @@
 package io.crossdock.sql.optimizer.stage;
 
-import java.util.stream.Stream;
-import java.util.Collections;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -26,8 +24,10 @@ import io.crossdock.sql.optimizer.rule.ColumnPruner;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,7 +172,9 @@ final class BucketBounds {
     return !constants.isEmpty() && Collections.min(constants) >= 0;
   }
 
-  /** Returns the unscaled values of {@code value} if it chooses among non-NULL constants, or none. */
+  /**
+   * Returns the unscaled values of {@code value} if it chooses among non-NULL constants, or none.
+   */
   static List<Long> listConstants(Expression value) {
     return switch (value) {
       case Literal(_, ScalarValue.LongValue(long number)) -> List.of(number);
@@ -181,7 +183,9 @@ final class BucketBounds {
             Stream.concat(Stream.of(otherwise), branches.stream().map(Expression.When::result))
                 .map(BucketBounds::listConstants)
                 .toList();
-        yield results.stream().anyMatch(List::isEmpty) ? List.of() : results.stream().flatMap(List::stream).toList();
+        yield results.stream().anyMatch(List::isEmpty)
+            ? List.of()
+            : results.stream().flatMap(List::stream).toList();
       }
       default -> List.of();
     };

@@ -6,7 +6,6 @@ import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
-import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TableScan;

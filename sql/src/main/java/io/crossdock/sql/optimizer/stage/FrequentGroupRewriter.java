@@ -1,40 +1,41 @@
 package io.crossdock.sql.optimizer.stage;
 
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.Column;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.ComparisonOperator;
-import io.crossdock.vector.ScalarValue;
-import java.util.Map;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.DistributedPlan;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.execution.function.cast.TypeCoercion;
-import com.google.common.math.LongMath;
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
-import java.util.Comparator;
-import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.plan.SortKey;
-import io.crossdock.vector.DataType;
-import io.crossdock.sql.optimizer.cost.Estimate;
-import java.util.List;
-import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.plan.BucketFilter;
-import io.crossdock.plan.PlanNode;
 import com.google.common.collect.Streams;
+import com.google.common.math.LongMath;
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.BucketFilter;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expressions;
-import java.util.ArrayList;
-import io.crossdock.sql.optimizer.cost.GroupAdvisor;
 import io.crossdock.plan.IdAllocator;
-import io.crossdock.sql.optimizer.cost.GroupAdvisor.FrequentGroups;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Aggregate;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.PlanNode.Filter;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.PlanNode.TopN;
-import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.sql.optimizer.cost.Estimate;
+import io.crossdock.sql.optimizer.cost.GroupAdvisor;
+import io.crossdock.sql.optimizer.cost.GroupAdvisor.FrequentGroups;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Plans a query's top-N of millions of groups on the assumption that they are among the most
  * frequent groups of a table. Only those are aggregated. The others are represented by rows with
@@ -75,7 +76,9 @@ public final class FrequentGroupRewriter {
   /** Returns whether a data exception of {@code plan} can be that of a wrong assumption. */
   public static boolean isSpeculative(DistributedPlan plan) {
     return plan.getRootStage().root().findNodes(Filter.class).stream()
-        .anyMatch(filter -> filter.predicate() instanceof Expression.Call call && call.name().equals(CHECK_FUNCTION));
+        .anyMatch(filter ->
+            filter.predicate() instanceof Expression.Call call
+                && call.name().equals(CHECK_FUNCTION));
   }
 
   /**
@@ -105,7 +108,9 @@ public final class FrequentGroupRewriter {
     List<TableScan> scans = aggregate.findNodes(TableScan.class);
     TableScan scan =
         scans.stream()
-            .filter(other -> other.readsOnlyStoredColumns() && other.outputs().containsAll(aggregate.groupKeys()))
+            .filter(other ->
+                other.readsOnlyStoredColumns()
+                    && other.outputs().containsAll(aggregate.groupKeys()))
             .findFirst()
             .orElse(null);
     if (scan == null
@@ -123,7 +128,11 @@ public final class FrequentGroupRewriter {
     List<TableColumn> keys =
         sortKeys(topN, scan).stream().map(PlanNode.ScanColumn::source).toList();
     return advisor.findGroups(
-        (ScanSource.IcebergTable) scan.source(), keys, topN.count(), MIN_MARGIN / BUCKET_COUNT, needsBound);
+        (ScanSource.IcebergTable) scan.source(),
+        keys,
+        topN.count(),
+        MIN_MARGIN / BUCKET_COUNT,
+        needsBound);
   }
 
   /** Returns the group keys in an order that does not depend on the query. */
@@ -163,7 +172,8 @@ public final class FrequentGroupRewriter {
   private PlanNode useStoredBound(TopN topN, AggregateCall measure, TableScan scan) {
     Aggregate aggregate = (Aggregate) topN.input();
     long maxWeight = findMaxWeight(measure, aggregate.input());
-    double scannedShare = estimator.getRowCount(aggregate.input()) / estimator.getSourceRowCount(scan.source());
+    double scannedShare =
+        estimator.getRowCount(aggregate.input()) / estimator.getSourceRowCount(scan.source());
     FrequentGroups groups =
         maxWeight > 0 && scannedShare >= MIN_SCANNED_SHARE ? findGroups(topN, scan, true) : null;
     if (groups == null
@@ -181,7 +191,8 @@ public final class FrequentGroupRewriter {
                 scan.scanId(),
                 scan.source(),
                 scan.columns(),
-                Expressions.combineConjuncts(Plans.concatenate(Expressions.splitConjuncts(scan.filter()), List.of(filter))),
+                Expressions.combineConjuncts(
+                    Plans.concatenate(Expressions.splitConjuncts(scan.filter()), List.of(filter))),
                 scan.outputs(),
                 false);
     Estimate scanned = estimator.getEstimate(scan);
@@ -197,15 +208,19 @@ public final class FrequentGroupRewriter {
           column.equals(isBound)
               ? Literal.ofBoolean(true)
               : column.equals(measure.output())
-                  ? TypeCoercion.coerce(Literal.ofLong(DataType.BIGINT, groups.maxOtherRowCount() * maxWeight), column.type())
+                  ? TypeCoercion.coerce(
+                      Literal.ofLong(DataType.BIGINT, groups.maxOtherRowCount() * maxWeight),
+                      column.type())
                   : new Literal(column.type(), ScalarValue.ofNull());
       boundRow.add(new Assignment(idAllocator.createColumn(column.name(), column.type()), value));
     }
     PlanNode topGroups =
         Plans.addColumns(
-            new TopN(frequent, topN.keys(), topN.count()), List.of(new Assignment(isBound, Literal.ofBoolean(false))));
+            new TopN(frequent, topN.keys(), topN.count()),
+            List.of(new Assignment(isBound, Literal.ofBoolean(false))));
     PlanNode bound = new Project(new PlanNode.Values(List.of(), List.of(List.of())), boundRow);
-    return selectTopGroups(topN, new PlanNode.UnionAll(List.of(topGroups, bound), columns), measure.output(), isBound);
+    return selectTopGroups(
+        topN, new PlanNode.UnionAll(List.of(topGroups, bound), columns), measure.output(), isBound);
   }
 
   private PlanNode computeBucketBounds(TopN topN, AggregateCall measure, TableScan scan) {
@@ -214,7 +229,8 @@ public final class FrequentGroupRewriter {
     boolean isSupported =
         estimator.getRowCount(aggregate.input()) <= 2 * estimator.getSourceRowCount(scan.source())
             && !aggregate.input().findNodes(PlanNode.Join.class).isEmpty()
-            && aggregate.calls().stream().allMatch(call -> Plans.isMergeable(call) && call.sortKeys().isEmpty());
+            && aggregate.calls().stream()
+                .allMatch(call -> Plans.isMergeable(call) && call.sortKeys().isEmpty());
     FrequentGroups groups = isSupported ? findGroups(topN, scan, false) : null;
     if (groups == null) {
       return topN;
@@ -228,29 +244,43 @@ public final class FrequentGroupRewriter {
             TopNAggregationRewriter.mayRankNullFirst(topN, measure),
             idAllocator);
     Column isFrequent = idAllocator.createColumn("is_frequent", DataType.BOOLEAN);
-    AggregateFusion fusion = new AggregateFusion(List.of(new Expression.Not(isFrequent), isFrequent), idAllocator);
+    AggregateFusion fusion =
+        new AggregateFusion(List.of(new Expression.Not(isFrequent), isFrequent), idAllocator);
     List<Column> boundColumns = fusion.defineBranch(0, List.of(bounds.bucket), bounds.calls);
     List<Column> groupColumns = fusion.defineBranch(1, aggregate.groupKeys(), aggregate.calls());
     Aggregate fused =
         fusion.createAggregate(
-            Plans.addColumns(bounds.rows, List.of(new Assignment(isFrequent, createFilter(keys, groups.buckets())))));
-    estimator.putEstimate(fused.input(), new Estimate(estimator.getRowCount(aggregate.input()), Map.of()));
+            Plans.addColumns(
+                bounds.rows,
+                List.of(new Assignment(isFrequent, createFilter(keys, groups.buckets())))));
+    estimator.putEstimate(
+        fused.input(), new Estimate(estimator.getRowCount(aggregate.input()), Map.of()));
     estimator.putEstimate(fused, new Estimate(BUCKET_COUNT + groups.buckets().size(), Map.of()));
 
     DataType type = measure.output().type();
     Expression isGroup = new Expression.IsNull(boundColumns.getFirst());
-    List<Expression.When> ranks = new ArrayList<>(List.of(new Expression.When(isGroup, measure.output())));
+    List<Expression.When> ranks =
+        new ArrayList<>(List.of(new Expression.When(isGroup, measure.output())));
     if (boundColumns.size() > 2) {
       Expression hasNull =
-          new Expression.Comparison(ComparisonOperator.GREATER, boundColumns.get(2), BucketBounds.createZero(DataType.BIGINT));
+          new Expression.Comparison(
+              ComparisonOperator.GREATER,
+              boundColumns.get(2),
+              BucketBounds.createZero(DataType.BIGINT));
       ranks.add(new Expression.When(hasNull, new Literal(type, ScalarValue.ofNull())));
     }
     Column rank = idAllocator.createColumn("rank", type);
     Column isBound = idAllocator.createColumn("is_bound", DataType.BOOLEAN);
     List<Assignment> assignments = new ArrayList<>();
     Streams.forEachPair(
-        aggregate.getOutputColumns().stream(), groupColumns.stream(), (output, value) -> assignments.add(new Assignment(output, value)));
-    assignments.add(new Assignment(rank, new Expression.Case(List.copyOf(ranks), TypeCoercion.coerce(boundColumns.get(1), type))));
+        aggregate.getOutputColumns().stream(),
+        groupColumns.stream(),
+        (output, value) -> assignments.add(new Assignment(output, value)));
+    assignments.add(
+        new Assignment(
+            rank,
+            new Expression.Case(
+                List.copyOf(ranks), TypeCoercion.coerce(boundColumns.get(1), type))));
     assignments.add(new Assignment(isBound, new Expression.Not(isGroup)));
     return selectTopGroups(topN, new Project(fused, assignments), rank, isBound);
   }
@@ -261,7 +291,9 @@ public final class FrequentGroupRewriter {
     keys.set(0, new SortKey(rank, false, keys.getFirst().nullsFirst()));
     keys.add(1, new SortKey(isBound, false, false));
     return Plans.selectColumns(
-        new Filter(new TopN(rows, List.copyOf(keys), topN.count()), FunctionRegistry.createCall(CHECK_FUNCTION, List.of(isBound))),
+        new Filter(
+            new TopN(rows, List.copyOf(keys), topN.count()),
+            FunctionRegistry.createCall(CHECK_FUNCTION, List.of(isBound))),
         topN.getOutputColumns());
   }
 }

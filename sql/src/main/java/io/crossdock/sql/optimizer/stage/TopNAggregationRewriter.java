@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.vector.TypeKind;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.AggregateCall;
@@ -35,6 +34,7 @@ import io.crossdock.sql.optimizer.cost.Estimate;
 import io.crossdock.sql.optimizer.stage.SubplanSharing.SharedStage;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -137,7 +137,8 @@ public final class TopNAggregationRewriter {
   }
 
   /** Returns whether bounds of hash buckets can exclude millions of groups. */
-  static boolean hasManyRankedGroups(TopN topN, AggregateCall measure, CardinalityEstimator estimator) {
+  static boolean hasManyRankedGroups(
+      TopN topN, AggregateCall measure, CardinalityEstimator estimator) {
     if (topN.count() < 1 || topN.count() > MAX_RESULT_ROW_COUNT) {
       return false;
     }
@@ -164,7 +165,8 @@ public final class TopNAggregationRewriter {
             call.name().equals("count")
                 || (call.name().equals("sum")
                     && call.filter() == null
-                    && (call.output().type().isInteger() || call.output().type().kind() == TypeKind.NUMERIC)))
+                    && (call.output().type().isInteger()
+                        || call.output().type().kind() == TypeKind.NUMERIC)))
         .findFirst()
         .orElse(null);
   }
