@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import static java.util.Objects.requireNonNull;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.execution.operator.MorselSource;
@@ -197,7 +198,7 @@ final class RowGroupQueue {
     }
     Blob copy = new Blob(location, sizeBytes, 0);
     FileSplit copySplit =
-        FileSplit.ofFile(location, sizeBytes, 0, null).withHint(hint, split.rowCount());
+        FileSplit.ofFile(location, sizeBytes, 0, null).withHint(requireNonNull(hint), split.rowCount());
     return loader
         .probeCopy(copy)
         .thenCompose(_ -> openFile(copySplit, copy))
