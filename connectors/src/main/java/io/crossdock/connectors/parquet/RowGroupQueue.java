@@ -1,6 +1,7 @@
 package io.crossdock.connectors.parquet;
 
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.execution.operator.MorselSource;
@@ -198,7 +199,8 @@ final class RowGroupQueue {
     }
     Blob copy = new Blob(location, sizeBytes, 0);
     FileSplit copySplit =
-        FileSplit.ofFile(location, sizeBytes, 0, null).withHint(requireNonNull(hint), split.rowCount());
+        FileSplit.ofFile(location, sizeBytes, 0, null)
+            .withHint(requireNonNull(hint), split.rowCount());
     return loader
         .probeCopy(copy)
         .thenCompose(_ -> openFile(copySplit, copy))
