@@ -3,6 +3,7 @@ package io.crossdock.connectors.parquet;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.crossdock.execution.function.SessionDependence;
+import io.crossdock.plan.BucketFilter;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
@@ -66,7 +67,8 @@ record AggregateFragment(
   /** Returns true if each row of {@code node} comes from a divided scan and from whole builds. */
   private static boolean isDivisible(PlanNode node) {
     return switch (node) {
-      case TableScan scan -> !scan.isReplicated();
+      // A split of such a scan has thousands of groups, and a filtered copy instead.
+      case TableScan scan -> !scan.isReplicated() && BucketFilter.findFilter(scan) == null;
       case PlanNode.Join join ->
           join.isBroadcast()
               && !join.type().tracksBuildMatches()

@@ -11,6 +11,7 @@ import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
 import io.crossdock.sql.optimizer.cost.FilterSampler;
+import io.crossdock.sql.optimizer.cost.GroupAdvisor;
 import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.sql.optimizer.join.HiddenKeyRewriter;
 import io.crossdock.sql.optimizer.join.JoinPlanner;
@@ -34,6 +35,7 @@ import io.crossdock.sql.optimizer.rule.WindowAggregationRewriter;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
 import io.crossdock.sql.optimizer.stage.KeyedScanSharing;
 import io.crossdock.sql.optimizer.stage.MaterializationPlanner;
 import io.crossdock.sql.optimizer.stage.NotInPartitioner;
@@ -97,7 +99,16 @@ public final class Optimizer {
                 KeyedScanSharing.shareScans(new TableWriteSorter(idAllocator).sortWrite(plan)));
     result =
         new MetadataRewriter(scanPlanner).rewritePlan(rewritePlan(result, estimator, stagePlanner));
-    if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
+    GroupAdvisor groupAdvisor = feedback.getGroupAdvisor();
+    PlanNode speculative =
+        groupAdvisor != null
+                && settings.isEnabled(Rewrite.FREQUENT_GROUPS)
+                && settings.isEnabled(Rewrite.TOP_N_AGGREGATION)
+            ? new FrequentGroupRewriter(estimator, idAllocator, groupAdvisor).rewritePlan(result)
+            : result;
+    if (speculative != result) {
+      result = speculative;
+    } else if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
       result =
           new TopNAggregationRewriter(
                   estimator, idAllocator, stagePlanner, settings.isEnabled(Rewrite.TOP_N_SAMPLING))
