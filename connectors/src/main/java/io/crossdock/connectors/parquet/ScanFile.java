@@ -11,6 +11,8 @@ import io.crossdock.parquet.format.ParquetFormatException;
 import io.crossdock.parquet.pruning.PageIndex;
 import io.crossdock.parquet.read.FieldReader;
 import io.crossdock.parquet.read.StatisticsDecoder;
+import io.crossdock.plan.BucketFilter;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
@@ -75,6 +77,13 @@ final class ScanFile {
               ? null
               : field;
     }
+  }
+
+  /** Returns whether the file is a copy of only the rows that pass {@code conjunct}. */
+  boolean isFilteredBy(Expression conjunct) {
+    return key.isSortedCopy()
+        && split.hint() instanceof SplitHint.FilteredCopy
+        && BucketFilter.isBucketFilter(conjunct);
   }
 
   private static boolean isMetadataColumn(TableColumn column) {

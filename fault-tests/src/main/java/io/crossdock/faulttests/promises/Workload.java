@@ -179,7 +179,7 @@ final class Workload implements AutoCloseable {
           return true;
         });
     for (int index = 0; index < 2; index++) {
-      int offset = 2 * index;
+      int offset = BatchStatements.QUERIES.size() / 2 * index;
       startLoop("query-" + index, READ_DELAY, (client, count) -> runQuery(client, count + offset));
       startLoop("job-" + index, WRITE_DELAY, (client, _) -> runJob(client));
     }
