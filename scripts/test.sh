@@ -127,6 +127,17 @@ compile_sources() {
   run_step compile --threads 0.25C -Dquick test-compile
 }
 
+# The arguments are a prefix of the command. The archives only save time, so the tests also run without them.
+prepare_class_archives() {
+  local log_file=$log_directory/class-archives.log
+  if CROSSDOCK_SKIP_COMPILE=true run_phase class-archives "$@" scripts/create-class-archives.sh target/class-archives >"$log_file" 2>&1 &&
+    [[ -e target/class-archives/broker.jsa ]]; then
+    export CROSSDOCK_TEST_CLASS_ARCHIVES=$PWD/target/class-archives
+  else
+    echo "The nodes start without class archives; see $log_file." >&2
+  fi
+}
+
 # Most archives of earlier releases have the same fixed ports, so these classes would block the JVMs of other classes.
 list_archive_tests() {
   grep -rl --include='*Test.java' checkArchive fault-tests/src/test/java | sed 's|.*/||; s|\.java$||' | paste -sd, -
@@ -150,6 +161,7 @@ run_all_phases() {
   local archives=(run_phase archives run_test_classes archives fault-tests "$(list_archive_tests)" -DforkCount=2)
   local fault_tests=(run_phase fault-and-clients run_fault_and_compatibility_tests)
   if ((core_count < 16)) || ! command -v taskset >/dev/null; then
+    prepare_class_archives
     "${checks[@]}"
     "${unit_tests[@]}"
     "${scenarios[@]}"
@@ -158,8 +170,12 @@ run_all_phases() {
     return
   fi
   local scenario_core_count=$(((core_count - 1) / 5 * 5))
-  run_on_cores $scenario_core_count $((core_count - scenario_core_count)) "${checks[@]}" &
-  run_on_cores 0 $scenario_core_count "${scenarios[@]}"
+  local other_cores=(run_on_cores $scenario_core_count $((core_count - scenario_core_count)))
+  run_on_cores 0 $scenario_core_count "${scenarios[@]}" &
+  local scenario_process_id=$!
+  prepare_class_archives "${other_cores[@]}"
+  "${other_cores[@]}" "${checks[@]}" &
+  wait $scenario_process_id
   run_on_cores 0 $((core_count / 2)) "${unit_tests[@]}" &
   "${archives[@]}" &
   "${fault_tests[@]}"

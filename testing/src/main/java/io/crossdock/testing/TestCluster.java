@@ -16,6 +16,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A real local cluster for tests, started with {@code bin/crossdock}. Closing it stops it and
@@ -46,14 +48,8 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
           "-XX:InlineSmallCode=1000",
           "-XX:-AlwaysPreTouch");
 
-  private static final List<String> SHORT_RUN_OPTIONS =
-      Stream.concat(
-              SHORT_RUN_JVM_OPTIONS.stream().map(option -> "--jvm-option=" + option),
-              Stream.of(
-                  "--jvm-option=broker:-XX:TieredStopAtLevel=1",
-                  "--jvm-option=broker:-XX:ActiveProcessorCount=2",
-                  "--master-setting=planner-warm-up=false"))
-          .toList();
+  /** The output of {@code scripts/create-class-archives.sh} for the current build. */
+  private static final @Nullable String CLASS_ARCHIVE_DIRECTORY = System.getenv("CROSSDOCK_TEST_CLASS_ARCHIVES");
 
   private final LocalCluster cluster;
   private final Thread cleanupHook = new Thread(this::removeCluster);
@@ -87,9 +83,27 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
     TestCluster testCluster = new TestCluster(new LocalCluster(directory));
     Runtime.getRuntime().addShutdownHook(testCluster.cleanupHook);
     testCluster.cluster.startCluster(
-        Stream.concat(SHORT_RUN_OPTIONS.stream(), options.stream()).toList());
+        Stream.concat(listShortRunOptions().stream(), options.stream()).toList());
     testCluster.environment = testCluster.cluster.readEnvironment();
     return testCluster;
+  }
+
+  private static List<String> listShortRunOptions() {
+    List<String> jvmOptions = new ArrayList<>(SHORT_RUN_JVM_OPTIONS);
+    jvmOptions.add("broker:-XX:TieredStopAtLevel=1");
+    jvmOptions.add("broker:-XX:ActiveProcessorCount=2");
+    if (CLASS_ARCHIVE_DIRECTORY != null) {
+      jvmOptions.add("-XX:SharedArchiveFile=" + CLASS_ARCHIVE_DIRECTORY + "/cli.jsa");
+      jvmOptions.add("broker:-XX:SharedArchiveFile=" + CLASS_ARCHIVE_DIRECTORY + "/broker.jsa");
+    }
+    List<String> options = new ArrayList<>(listBuildOptions());
+    jvmOptions.forEach(option -> options.add("--jvm-option=" + option));
+    options.add("--master-setting=planner-warm-up=false");
+    return options;
+  }
+
+  private static List<String> listBuildOptions() {
+    return CLASS_ARCHIVE_DIRECTORY == null ? List.of() : List.of("--build=" + CLASS_ARCHIVE_DIRECTORY + "/build");
   }
 
   /** Returns the commands {@code start}, {@code stop}, {@code start-node} and {@code status}. */
@@ -159,7 +173,7 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
   /** Stops every process and starts it again with its data. */
   public void restartCluster() {
     cluster.stopCluster();
-    cluster.startCluster(List.of());
+    cluster.startCluster(listBuildOptions());
   }
 
   /** Runs a client program with the variables of {@code cluster env}. */
