@@ -1,5 +1,8 @@
 package io.crossdock.sql.optimizer.stage;
 
+import io.crossdock.sql.optimizer.rule.ColumnPruner;
+import java.util.ArrayList;
+import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinKey;
@@ -30,8 +33,10 @@ import java.util.function.Supplier;
  * Filters the scans below a join's probe side by the keys of its build side, before their rows are
  * shuffled, aggregated or hashed. A task's own runtime filters cannot cross those steps.
  *
- * <p>Each such scan gets a broadcast semi join with the build side's stage, which therefore runs
- * first and has several consumers. Only rows that the join would drop are removed.
+ * <p>Each such scan gets a broadcast semi join. If the build side scans one small table, that join
+ * scans its keys again, which workers can do locally and cache. Otherwise it reads the build side's
+ * stage, which therefore runs first and has several consumers. Only rows that the join would drop
+ * are removed.
  */
 final class SemiJoinReducer {
   private static final double MAX_KEY_COUNT = 2e6;
@@ -43,10 +48,10 @@ final class SemiJoinReducer {
   private final IdAllocator idAllocator;
   private final Join join;
   private final Supplier<ExchangeRead> buildStage;
+  private boolean readsBuildStage;
 
   /**
-   * {@code buildStage} is called for each reduced scan, and returns a read of the build side's
-   * rows.
+   * {@code buildStage} returns a read of the build side's rows.
    */
   SemiJoinReducer(
       CardinalityEstimator estimator,
@@ -73,6 +78,11 @@ final class SemiJoinReducer {
             || !costModel.fitsBroadcast(estimator.getSize(join.right()))
         ? join.left()
         : reduceNode(join.left(), join.keys(), !isBroadcast(join));
+  }
+
+  /** Returns whether a result of {@link #reduceProbe} has made the build side a stage. */
+  boolean readsBuildStage() {
+    return readsBuildStage;
   }
 
   /**
@@ -143,31 +153,50 @@ final class SemiJoinReducer {
         || estimator.getRowCount(trial) > MAX_SELECTIVITY * rowCount) {
       return scan;
     }
-    ExchangeRead stage = buildStage.get();
-    Map<Column, Column> copies = new LinkedHashMap<>();
-    Map<Column, ColumnEstimate> estimates = new HashMap<>();
-    for (Column column : stage.outputs()) {
-      Column copy = idAllocator.createColumn(column.name(), column.type());
-      copies.put(column, copy);
-      estimates.put(copy, estimator.getEstimate(join.right()).getColumn(column));
-    }
-    ExchangeRead read = new ExchangeRead(stage.stageId(), List.copyOf(copies.values()), true);
-    estimator.putEstimate(read, new Estimate(estimator.getRowCount(join.right()), estimates));
+    PlanNode rows = canScanBuildAgain(rowCount) ? new PlanCopier(idAllocator).copyPlan(join.right()) : readBuildStage();
+    Map<Column, Column> copies = Plans.zipColumns(join.right().getOutputColumns(), rows.getOutputColumns());
     List<JoinKey> copiedKeys =
         keys.stream()
             .map(key ->
                 new JoinKey(
                     key.left(), Objects.requireNonNull(copies.get(key.right())), key.matchesNull()))
             .toList();
+    PlanNode keyRows = Plans.selectColumns(rows, copiedKeys.stream().map(JoinKey::right).distinct().toList());
     return new Join(
         JoinType.SEMI,
         scan,
-        Plans.selectColumns(read, copiedKeys.stream().map(JoinKey::right).distinct().toList()),
+        rows instanceof ExchangeRead ? keyRows : ColumnPruner.prunePlan(keyRows),
         copiedKeys,
         null,
         null,
         scan.outputs(),
         true);
+  }
+
+  /** The keys must fit a broadcast whatever the filter keeps, because no restart corrects this join. */
+  private boolean canScanBuildAgain(double probeRowCount) {
+    PlanNode build = join.right();
+    double scannedRowCount = estimator.countScannedRows(build);
+    return TopNAggregationRewriter.isRepeatableScan(build)
+        && build.findNodes(TableScan.class).getFirst().readsOnlyStoredColumns()
+        && scannedRowCount <= Math.min(MAX_KEY_COUNT, probeRowCount / MIN_ROWS_PER_KEY)
+        && costModel.fitsBroadcast(
+            new CostModel.InputSize(
+                scannedRowCount, CardinalityEstimator.getRowBytes(join.keys().stream().map(JoinKey::right).toList())));
+  }
+
+  private ExchangeRead readBuildStage() {
+    readsBuildStage = true;
+    ExchangeRead stage = buildStage.get();
+    List<Column> copies = new ArrayList<>();
+    Map<Column, ColumnEstimate> estimates = new HashMap<>();
+    for (Column column : stage.outputs()) {
+      copies.add(idAllocator.createColumn(column.name(), column.type()));
+      estimates.put(copies.getLast(), estimator.getEstimate(join.right()).getColumn(column));
+    }
+    ExchangeRead read = new ExchangeRead(stage.stageId(), List.copyOf(copies), true);
+    estimator.putEstimate(read, new Estimate(estimator.getRowCount(join.right()), estimates));
+    return read;
   }
 
   private boolean isBroadcast(Join node) {

@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.stage;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -84,6 +85,9 @@ public final class StagePlanner {
 
   /** The fragment that starts with each read of a shared stage. */
   private final Map<ExchangeRead, Fragment> sharedReaders = new HashMap<>();
+
+  /** The keys of the joins whose output is shuffled by groups that include them. */
+  private final Set<List<JoinKey>> groupedJoinKeys = new HashSet<>();
 
   /** The rows that a row change writes. The first input reads the rewritten files. */
   private @Nullable UnionAll rowChangeUnion;
@@ -344,9 +348,15 @@ public final class StagePlanner {
   private Fragment planFinalStep(Aggregate aggregate) {
     List<Column> keys = aggregate.groupKeys();
     if (!(aggregate.input() instanceof UnionAll union)) {
+      markGroupedJoin(aggregate);
       Fragment input = preferSingleTask(planNode(aggregate.input()));
+      if (!input.isGroupedBy(keys)) {
+        return applyNode(aggregate, exchangeStates(input, keys, aggregate));
+      }
+      // The final step merges the same states.
       return applyNode(
-          aggregate, input.isGroupedBy(keys) ? input : exchangeStates(input, keys, aggregate));
+          aggregate,
+          input.root() instanceof Aggregate step && step.step() == AggregateStep.INTERMEDIATE ? input.withRoot(step.input()) : input);
     }
     List<Fragment> inputs =
         union.inputs().stream().map(input -> preferSingleTask(planNode(input))).toList();
@@ -369,6 +379,23 @@ public final class StagePlanner {
             new UnionAll(branches, union.outputs()),
             isSingle ? Distribution.SINGLE : Distribution.PARTITIONS,
             isSingle ? List.of() : keys.stream().map(Set::of).toList()));
+  }
+
+  /**
+   * If a final step shuffles states that a join has only extended by the attributes of their keys,
+   * shuffling them before the join costs nothing more, and moves narrower rows.
+   */
+  private void markGroupedJoin(Aggregate finalStep) {
+    if (finalStep.input() instanceof Aggregate step
+        && step.input() instanceof Join join
+        && join.left() instanceof Aggregate partial
+        && partial.step() == AggregateStep.PARTIAL
+        && !prefersSingleFinalStep(finalStep)
+        && join.keys().stream()
+            .allMatch(key -> finalStep.groupKeys().contains(key.left())
+                || (join.type() == JoinType.INNER && finalStep.groupKeys().contains(key.right())))) {
+      groupedJoinKeys.add(join.keys());
+    }
   }
 
   private Fragment exchangeStates(Fragment states, List<Column> keys, Aggregate aggregate) {
@@ -439,7 +466,7 @@ public final class StagePlanner {
                 build,
                 join.keys().stream().map(JoinKey::right).toList(),
                 estimator.getByteCount(join.right())));
-    PlanNode reduced =
+    SemiJoinReducer reducer =
         new SemiJoinReducer(
                 estimator,
                 costModel,
@@ -448,14 +475,14 @@ public final class StagePlanner {
                 () ->
                     (ExchangeRead)
                         checkSize(buildStage.get(), join.right(), estimator.getSize(join.right()))
-                            .root())
-            .reduceProbe();
+                            .root());
+    PlanNode reduced = reducer.reduceProbe();
     return reduced == join.left()
         ? distributeJoin(join, planNode(reduced), build)
         : distributeJoin(
             Plans.replaceInputs(join, reduced, join.right(), join.isBroadcast()),
             planNode(reduced),
-            buildStage.get());
+            reducer.readsBuildStage() ? buildStage.get() : build);
   }
 
   private Fragment distributeJoin(Join join, Fragment probe, Fragment build) {
@@ -476,7 +503,7 @@ public final class StagePlanner {
                 estimator.getSize(join.left()),
                 estimator.getSize(join.right()),
                 estimator.isScannedLocally(join.right(), costModel),
-                isProbePartitioned);
+                isProbePartitioned || groupedJoinKeys.contains(join.keys()));
     boolean isSmall =
         preferSingleTask(probe).distribution() == Distribution.SINGLE
             && preferSingleTask(build).distribution() == Distribution.SINGLE
