@@ -8,8 +8,6 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.migration.CatalogUpgrade;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.statement.query.StatementServices;
-import io.crossdock.metadata.ClusterVersion;
-import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.StoredFunction;
@@ -154,7 +152,10 @@ class ViewBindingTest {
     assertThat(runSql(session, "DROP VIEW v")).containsExactly("DROP VIEW");
   }
 
-  /** The plan is built in a loop, so only the recursions over the finished plan overflow. */
+  /**
+   * The plan is built in a loop, so only the recursions over the finished plan overflow. With 3 MB
+   * of stack, that depends on the JIT.
+   */
   @Test
   void viewThatOverflowsTheStackDoesNotFailColumnChanges() {
     String creation =
@@ -166,7 +167,7 @@ class ViewBindingTest {
     List<String> tags =
         CompletableFuture.supplyAsync(
                 () -> runSql(session, "ALTER TABLE gates DROP COLUMN width; DROP VIEW v"),
-                action -> Thread.ofPlatform().stackSize(3 << 20).start(action))
+                action -> Thread.ofPlatform().stackSize(1 << 20).start(action))
             .join();
 
     assertThat(tags).containsExactly("ALTER TABLE", "DROP VIEW");
@@ -342,34 +343,27 @@ class ViewBindingTest {
   }
 
   @Test
-  void functionKeepsItsCharacterTypesOnlyAfterFinalization() {
+  void replacementGivesAFunctionOfAnEarlierReleaseItsCharacterTypes() {
     String create =
         "CREATE OR REPLACE FUNCTION is_kiel(code char(4)) RETURNS boolean RETURN code = 'KI  '";
+    runSql(session, create);
+    String key = StoredFunction.buildKey("schema_" + schemaCount, "is_kiel");
     getServices()
         .context()
         .log()
-        .update(transaction ->
-            transaction.put(
-                new Keyspace<>("cluster_version", ClusterVersion.class),
-                "version",
-                new ClusterVersion(4)));
-    try {
-      runSql(session, create);
-      assertThat(
-              getServices()
-                  .context()
-                  .log()
-                  .readSnapshot()
-                  .get(
-                      StoredFunction.KEYSPACE,
-                      StoredFunction.buildKey("schema_" + schemaCount, "is_kiel"))
-                  .orElseThrow()
-                  .definition()
-                  .parameterTypes())
-          .containsExactly("text");
-    } finally {
-      runSql(session, "ALTER CLUSTER FINALIZE UPGRADE");
-    }
+        .update(transaction -> {
+          StoredFunction function = transaction.get(StoredFunction.KEYSPACE, key).orElseThrow();
+          transaction.put(
+              StoredFunction.KEYSPACE,
+              key,
+              new StoredFunction(
+                  function.id(),
+                  function.schemaName(),
+                  function.name(),
+                  function.ownerName(),
+                  function.definition().eraseCharacterTypes()));
+        });
+    assertThat(runSql(session, "SELECT is_kiel('KI')::text")).containsExactly("false");
     runSql(session, create);
     assertThat(runSql(session, "SELECT is_kiel('KI')::text")).containsExactly("true");
   }

@@ -1,12 +1,10 @@
 package io.crossdock.master.statement.stream;
 
 import io.crossdock.master.statement.query.StatementContext;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.RecordField;
 import io.crossdock.plan.SourceDefinition;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
@@ -52,15 +50,12 @@ final class SourceDeclarations {
       }
     }
 
-    Map<String, String> storedOptions = EventFormat.addUnitCheck(create.options());
-    // A worker of an earlier version would ignore the zone, and fail on the columns.
-    if (ClusterVersion.getVersion(context.getTransaction()) >= VersionRange.VERSION_5) {
-      storedOptions =
-          EventFormat.addTimeZone(
-              storedOptions, TimeZones.parseZone(context.getEvaluationContext().timeZone()));
-      if (!create.primaryKey().isEmpty()) {
-        storedOptions.put(SourceDefinition.ORIGIN_COLUMNS, "true");
-      }
+    Map<String, String> storedOptions =
+        EventFormat.addTimeZone(
+            EventFormat.addUnitCheck(create.options()),
+            TimeZones.parseZone(context.getEvaluationContext().timeZone()));
+    if (!create.primaryKey().isEmpty()) {
+      storedOptions.put(SourceDefinition.ORIGIN_COLUMNS, "true");
     }
     SourceDefinition source =
         new SourceDefinition(
