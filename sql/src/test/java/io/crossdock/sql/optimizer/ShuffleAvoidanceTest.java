@@ -205,6 +205,20 @@ final class ShuffleAvoidanceTest {
     assertThat(plan).startsWith(isShuffled ? "Stage 1" : "Stage 0");
   }
 
+  @Test
+  void shufflesStatesBeforeAJoinAddsWideColumns() {
+    String plan =
+        FreightSchema.explainQuery(
+            "SELECT c.customer_id, name, sum(charge) FROM shipment_events JOIN customers c USING (customer_id) WHERE segment = 'food' GROUP BY 1, 2",
+            new FreightSchema(100, Map.of()),
+            createSettings(10, 10),
+            null);
+    assertThat(plan)
+        .containsPattern("Aggregate final .*\\s+HashJoin inner on")
+        .containsPattern("partitions by .*customer_id\\s+Aggregate partial by \\[customer_id]")
+        .containsPattern("Scan customers \\[customer_id] .*\\(all splits\\)");
+  }
+
   @ParameterizedTest
   @CsvSource({"1, true", "2, false"})
   void shufflesFewRowsInsteadOfReadingKeyRangesFromOtherMachines(int hostCount, boolean hasRanges) {
