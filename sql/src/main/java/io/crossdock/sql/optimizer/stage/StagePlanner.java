@@ -496,14 +496,16 @@ public final class StagePlanner {
       return aligned;
     }
     boolean isProbePartitioned = !findPartitionKeys(probe, keys, JoinKey::left).isEmpty();
+    boolean isGrouped = groupedJoinKeys.contains(join.keys());
     boolean prefersBroadcast =
         keys.isEmpty()
             || join.isBroadcast()
             || costModel.prefersBroadcast(
                 estimator.getSize(join.left()),
                 estimator.getSize(join.right()),
-                estimator.isScannedLocally(join.right(), costModel),
-                isProbePartitioned || groupedJoinKeys.contains(join.keys()));
+                // A cached table saves less than the shuffle of its columns costs.
+                !isGrouped && estimator.isScannedLocally(join.right(), costModel),
+                isGrouped || isProbePartitioned);
     boolean isSmall =
         preferSingleTask(probe).distribution() == Distribution.SINGLE
             && preferSingleTask(build).distribution() == Distribution.SINGLE
