@@ -30,7 +30,9 @@ final class CopyInputs {
   private static final int MAX_MISS_COUNT = 2;
 
   private final StageRun consumer;
-  private final CopyInventory inventory;
+  private final JobSpec job;
+private final JobWorkers workers;
+private final CopyInventory inventory;
   private final List<StageRun> producers;
   private final List<CopyOutput> outputs;
   private final int bucketCount;
@@ -39,12 +41,14 @@ final class CopyInputs {
   private PlacementMap holders = PlacementMap.EMPTY;
 
   private CopyInputs(
-      StageRun consumer, List<StageRun> producers, JobPlan plan, CopyInventory inventory) {
+      StageRun consumer, List<StageRun> producers, JobSpec job, JobWorkers workers, CopyInventory inventory) {
     this.consumer = consumer;
     this.producers = producers;
-    this.inventory = inventory;
+    this.job = job;
+this.workers = workers;
+this.inventory = inventory;
     outputs =
-        producers.stream().map(producer -> new CopyOutput(producer, plan, inventory)).toList();
+        producers.stream().map(producer -> new CopyOutput(producer, job, workers, inventory)).toList();
     bucketCount = producers.getFirst().stage.partitionCount();
   }
 
@@ -52,14 +56,14 @@ final class CopyInputs {
    * Call before the layout of an input of {@code consumer} that has a {@link BucketedCopy}. The
    * first call decides for all such inputs. If none has a part, they stay ordinary shuffles.
    */
-  static void attachTo(StageRun consumer, JobPlan plan, CopyInventory inventory) {
+  static void attachTo(StageRun consumer, JobSpec job, JobWorkers workers, CopyInventory inventory) {
     List<StageRun> producers =
         consumer.inputs.stream().filter(input -> input.stage.copy() != null).toList();
     if (consumer.copyInputs != null
         || producers.stream().anyMatch(input -> input.hasChosenLayout)) {
       return;
     }
-    CopyInputs inputs = new CopyInputs(consumer, producers, plan, inventory);
+    CopyInputs inputs = new CopyInputs(consumer, producers, job, workers, inventory);
     if (inputs.outputs.stream().anyMatch(output -> !output.parts.isEmpty())) {
       consumer.copyInputs = inputs;
       for (int index = 0; index < producers.size(); index++) {
@@ -102,7 +106,7 @@ final class CopyInputs {
   }
 
   /** Returns the fixed tasks, or none if the workers claim the buckets. */
-  StageLayout createLayout(JobSpec job, JobWorkers workers) {
+  StageLayout createLayout() {
     PlacementMap map = locateBuckets(workers.getPlacementMap());
     holders = map;
     long rowCount =
@@ -182,7 +186,7 @@ final class CopyInputs {
    * An attempt of {@code task} on {@code sender} could not read {@code bucket} of the part {@code
    * partId}.
    */
-  void handleMiss(Task task, String partId, int bucket, WorkerSlots sender, JobWorkers workers) {
+  void handleMiss(Task task, String partId, int bucket, WorkerSlots sender) {
     // A busy holder can fail to answer a peer in time, and can still read the bucket itself.
     Set<String> holderNames = listHolders(bucket);
     String senderName = sender.getWorker().name();
@@ -215,6 +219,7 @@ final class CopyInputs {
 
   /** Makes the inputs ordinary shuffles. */
   void disableCopies() {
+ outputs.forEach(output -> output.parts.forEach(output::addMissingTasks));
     for (StageRun producer : producers) {
       producer.copyOutput = null;
       producer.restartTasks(0, producer.tasks.size());

@@ -23,12 +23,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The buckets that a stage with a {@link BucketedCopy} must shuffle. See {@link CopyExchange}. */
+/**
+ * The buckets that a stage with a {@link BucketedCopy} must shuffle. See {@link CopyExchange}. The
+ * files of a part get their tasks only when one of its buckets is needed.
+ */
 final class CopyOutput {
   /** One part that the job reads or builds. */
   static final class Part {
     final HeldPart held;
     private final BitSet shuffledBuckets;
+    /** The indexes of the scan's splits whose files are in the part. */
+    private final BitSet splitIndexes = new BitSet();
+
+    private boolean hasLayout;
     private int firstTask;
     private int endTask;
 
@@ -44,14 +51,19 @@ final class CopyOutput {
 
   final List<Part> parts;
   private final StageRun run;
-  private final List<Split> splits;
+  private final JobSpec job;
+  private final JobWorkers workers;
+  private final BitSet uncoveredSplitIndexes = new BitSet();
 
-  CopyOutput(StageRun run, JobPlan plan, CopyInventory inventory) {
+  CopyOutput(StageRun run, JobSpec job, JobWorkers workers, CopyInventory inventory) {
     this.run = run;
-    splits = plan.getSplits(run.dividedScanIds.getFirst());
+    this.job = job;
+    this.workers = workers;
     BucketedCopy copy = requireNonNull(run.stage.copy());
     BucketedCopy.Build build = copy.build();
-    Map<Long, FileId> scannedIds = identifyFiles(splits);
+    List<FileId> splitFiles = FileIds.listIds(job.plan().getInput(run.dividedScanIds.getFirst()));
+    Map<Long, FileId> scannedIds = HashMap.newHashMap(splitFiles.size());
+    splitFiles.forEach(id -> scannedIds.put(id.pathHash(), id));
     parts =
         build != null
             ? List.of(
@@ -67,68 +79,75 @@ final class CopyOutput {
                         .allMatch(id -> id.equals(scannedIds.getOrDefault(id.pathHash(), id))))
                 .map(held -> new Part(held, held.findMissingBuckets()))
                 .toList();
-  }
-
-  /** Returns the ids of the files of {@code splits} by the hashes of their paths. */
-  private static Map<Long, FileId> identifyFiles(List<Split> splits) {
-    Map<String, FileId> idsByPath = new HashMap<>();
-    for (Split split : splits) {
-      FileSplit file = ((Split.File) split).file();
-      idsByPath.computeIfAbsent(file.path(), _ -> FileIds.computeId(file));
+    Map<Long, BitSet> splitIndexesByPathHash = HashMap.newHashMap(splitFiles.size());
+    for (Part part : parts) {
+      part.held.part().files().forEach(id -> splitIndexesByPathHash.put(id.pathHash(), part.splitIndexes));
     }
-    return Maps.uniqueIndex(idsByPath.values(), FileId::pathHash);
+    for (int index = 0; index < splitFiles.size(); index++) {
+      splitIndexesByPathHash.getOrDefault(splitFiles.get(index).pathHash(), uncoveredSplitIndexes).set(index);
+    }
   }
 
-  /** Makes the tasks of {@code part} output {@code buckets} too, for which they run again. */
+  /**
+   * Returns tasks that each scan the files of at most one part. A durable job gets those of all
+   * parts, because the next master knows only its saved layout, and shuffles all rows.
+   */
+  StageLayout createLayout() {
+    List<TaskInput> tasks = new ArrayList<>();
+    for (Part part : parts) {
+      if (job.durability() != null || !part.shuffledBuckets.isEmpty()) {
+        tasks.addAll(layOutPart(part, tasks.size()));
+      }
+    }
+    tasks.addAll(divideSplits(uncoveredSplitIndexes));
+    return new StageLayout(tasks.isEmpty() ? List.of(new TaskInput(List.of(), 0, 0, null, null)) : tasks);
+  }
+
+  private List<TaskInput> layOutPart(Part part, int firstTask) {
+    List<TaskInput> tasks = divideSplits(part.splitIndexes);
+    part.hasLayout = true;
+    part.firstTask = firstTask;
+    part.endTask = firstTask + tasks.size();
+    return tasks;
+  }
+
+  private List<TaskInput> divideSplits(BitSet splitIndexes) {
+    if (splitIndexes.isEmpty()) {
+      return List.of();
+    }
+    List<WorkerSlots> active = WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers());
+    return new LayoutChooser(job, run, workers, active.isEmpty() ? List.copyOf(workers.getLiveWorkers()) : active)
+        .divideSplits(splitIndexes)
+        .tasks();
+  }
+
+  /**
+   * Makes the tasks of {@code part} output {@code buckets} too, for which they run again. Requires
+   * the stage's tasks and a live worker.
+   */
   void shuffleBuckets(Part part, BitSet buckets) {
     int previousCount = part.shuffledBuckets.cardinality();
     part.shuffledBuckets.or(buckets);
-    if (part.shuffledBuckets.cardinality() > previousCount && !run.tasks.isEmpty()) {
+    if (part.shuffledBuckets.cardinality() > previousCount) {
+      addMissingTasks(part);
       run.restartTasks(part.firstTask, part.endTask);
     }
   }
 
-  /** Returns the indexes of the tasks that have no bucket to output. */
-  IntStream listSkippedTasks() {
-    return parts.stream()
-        .filter(part -> part.shuffledBuckets.isEmpty())
-        .flatMapToInt(part -> IntStream.range(part.firstTask, part.endTask));
+  /** Requires a live worker, and a restart of the part's tasks. */
+  void addMissingTasks(Part part) {
+    if (!part.hasLayout) {
+      layOutPart(part, run.tasks.size()).forEach(run::addPendingTask);
+    }
   }
 
-  /** Divides the tasks of {@code layout}, so that each scans the files of at most one part. */
-  StageLayout separateParts(StageLayout layout) {
-    Map<Long, Integer> partIndexesByPathHash = new HashMap<>();
-    for (int index = 0; index < parts.size(); index++) {
-      for (FileId file : parts.get(index).held.part().files()) {
-        partIndexesByPathHash.put(file.pathHash(), index);
-      }
-    }
-    Map<String, Integer> partIndexesByPath = new HashMap<>();
-    Function<StageLayout.SplitReference, Integer> partFinder =
-        reference ->
-            partIndexesByPath.computeIfAbsent(
-                ((Split.File) splits.get(reference.splitIndex())).file().path(),
-                path -> partIndexesByPathHash.getOrDefault(FileId.hashPath(path), parts.size()));
-    List<List<TaskInput>> tasksByPart =
-        Stream.<List<TaskInput>>generate(ArrayList::new).limit(parts.size() + 1L).toList();
-    for (TaskInput task : layout.tasks()) {
-      task.splits().stream()
-          .collect(Collectors.groupingBy(partFinder))
-          .forEach((index, references) ->
-              tasksByPart
-                  .get(index)
-                  .add(
-                      new TaskInput(
-                          references, 0, 0, task.preferredWorker(), null, task.driverCount(), 0)));
-    }
-    List<TaskInput> tasks = new ArrayList<>();
-    for (int index = 0; index < parts.size(); index++) {
-      parts.get(index).firstTask = tasks.size();
-      tasks.addAll(tasksByPart.get(index));
-      parts.get(index).endTask = tasks.size();
-    }
-    tasks.addAll(tasksByPart.getLast());
-    return tasks.isEmpty() ? layout : new StageLayout(tasks);
+  /** Returns the indexes of the layout's tasks that have no bucket to output. */
+  IntStream listSkippedTasks() {
+    return run.tasks.getFirst().input.splits().isEmpty()
+        ? IntStream.of(0)
+        : parts.stream()
+            .filter(part -> part.shuffledBuckets.isEmpty())
+            .flatMapToInt(part -> IntStream.range(part.firstTask, part.endTask));
   }
 
   CopyExchange describeExchange() {

@@ -348,7 +348,7 @@ final class JobCoordinator {
             ? null
             : CopyExchange.MissingBucket.parseSegmentName(report.lostInput().name());
     if (stage.copyInputs != null && missing != null) {
-      stage.copyInputs.handleMiss(task, missing.partId(), missing.bucket(), sender, workers);
+      stage.copyInputs.handleMiss(task, missing.partId(), missing.bucket(), sender);
     } else if (report.kind() == FailureKind.LOST_INPUT) {
       task.recordLostInput(sender);
     } else {
@@ -577,14 +577,14 @@ final class JobCoordinator {
     if (stage.stage.copy() != null
         && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
       CopyInputs.attachTo(
-          requireNonNull(Iterables.getOnlyElement(stage.consumers)), spec.plan(), copyInventory);
+          requireNonNull(Iterables.getOnlyElement(stage.consumers)), spec, workers, copyInventory);
     }
     StageLayout layout =
         isOutputEmpty
             ? new StageLayout(List.of(new StageLayout.TaskInput(List.of(), 0, 1, null, null)))
             : stage.copyOutput == null
                 ? chooser.chooseLayout()
-                : stage.copyOutput.separateParts(chooser.chooseLayout());
+                : stage.copyOutput.createLayout();
     if (spec.durability() == null) {
       stage.createTasks(layout, isOutputEmpty);
       if (stage.isComplete()

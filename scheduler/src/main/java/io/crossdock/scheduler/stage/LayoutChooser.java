@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.IntMath;
@@ -122,6 +123,12 @@ final class LayoutChooser {
             run.rowLimit);
   }
 
+  /** Returns fixed tasks for a subset of the splits of the stage's only divided scan. */
+  StageLayout divideSplits(BitSet splitIndexes) {
+    return sizer.divideSplitsByWorker(
+        job.plan(), run.dividedScanIds.getFirst(), splitIndexes, run.needsCacheAffinity, job.workloadClass());
+  }
+
   /** Returns whether the stage is the middle level of a tree that merges small results. */
   private boolean isMergeLevel() {
     return run.reads.size() == 1
@@ -184,7 +191,7 @@ final class LayoutChooser {
                     sizer.getDriversPerTask()));
     if (run.copyInputs != null) {
       if (splitLayout.isEmpty()) {
-        return run.copyInputs.createLayout(job, workers);
+        return run.copyInputs.createLayout();
       }
       run.copyInputs.disableCopies();
     }

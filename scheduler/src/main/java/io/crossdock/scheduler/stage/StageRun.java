@@ -377,6 +377,11 @@ final class StageRun {
     return tasks.getLast();
   }
 
+  void addPendingTask(StageLayout.TaskInput input) {
+    tasks.add(new Task(tasks.size(), input));
+    pending.addTask(tasks.getLast());
+  }
+
   void unparkTask(Task task) {
     task.isParked = false;
     pending.addTask(task);

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.BitSet;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.crossdock.metastore.job.StageLayout;
@@ -110,7 +111,21 @@ final class TaskSizer {
       WorkloadClass workloadClass,
       @Nullable RowLimit rowLimit) {
 
-    List<SizedSplit> splits = listSplits(plan, scanIds);
+    return divideByWorker(listSplits(plan, scanIds), isRemote, workloadClass, rowLimit);
+  }
+
+  /** Divides only the splits of one scan that have {@code splitIndexes}. */
+  StageLayout divideSplitsByWorker(
+      JobPlan plan, int scanId, BitSet splitIndexes, boolean isRemote, WorkloadClass workloadClass) {
+    List<Split> splits = plan.getSplits(scanId);
+    return divideByWorker(
+        splitIndexes.stream().mapToObj(index -> describeSplit(scanId, index, splits.get(index))).toList(),
+        isRemote, workloadClass, null);
+  }
+
+  /** With a {@code rowLimit}, it removes the samples from {@code splits}. */
+  private StageLayout divideByWorker(
+      List<SizedSplit> splits, boolean isRemote, WorkloadClass workloadClass, @Nullable RowLimit rowLimit) {
     List<TaskInput> tasks = new ArrayList<>();
     if (rowLimit != null && rowLimit.startsInWaves()) {
       // The first, last and middle split, in case a filter selects only old or only new rows.
