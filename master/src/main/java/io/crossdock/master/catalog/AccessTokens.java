@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.plan.SecretCipher;
-import io.crossdock.rpc.VersionRange;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,11 +47,6 @@ public final class AccessTokens {
     this.metadataReader = metadataReader;
   }
 
-  /** Returns whether every master accepts a token with credentials. */
-  public boolean supportsCredentials() {
-    return ClusterVersion.getVersion(metadataReader.get()) >= VersionRange.VERSION_5;
-  }
-
   /** Returns a token for an authenticated user; empty if that role cannot log in. */
   public Optional<String> issueToken(Claims claims, Instant now) {
     String payload =
@@ -77,8 +70,8 @@ public final class AccessTokens {
       return Optional.empty();
     }
     String userName = new String(HexFormat.of().parseHex(parts.group(2)), UTF_8);
-    // A directory user got such a token before the finalization, and can have left the directory.
-    if (parts.group(4) == null && supportsCredentials() && !hasPassword(userName)) {
+    // A directory user got such a token from an earlier release, and can have left the directory.
+    if (parts.group(4) == null && !hasPassword(userName)) {
       return Optional.empty();
     }
     return signToken(userName, parts.group(1))

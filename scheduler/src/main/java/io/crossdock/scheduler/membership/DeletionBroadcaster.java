@@ -6,7 +6,6 @@ import io.crossdock.metastore.garbage.DeletionListener;
 import io.crossdock.protocol.DeletionProgress;
 import io.crossdock.protocol.EvictFiles;
 import io.crossdock.rpc.Lane;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.vector.memory.HeapSizes;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -86,9 +85,7 @@ public final class DeletionBroadcaster implements Membership.Listener, DeletionL
   }
 
   private static void sendProgress(LiveWorker worker, DeletionProgress progress) {
-    if (worker.connection().getWireVersion() >= VersionRange.VERSION_5) {
-      worker.connection().send(Lane.BATCH, progress);
-    }
+    worker.connection().send(Lane.BATCH, progress);
   }
 
   @Override
