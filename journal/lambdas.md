@@ -39,3 +39,19 @@ So the new scalar names are looked up among user functions first. New functions 
 | `year(t) = 2026` | A range of `t`, so files are skipped | |
 
 `max_by(x, y, n)` was left out. As a slice of an ordered `array_agg` it would hold the whole group in memory.
+
+## CPU time against DuckDB 1.5.1
+
+3 million rows in Parquet, with arrays of 0 to 8 integers; two threads each; the least of three executions, in CPU milliseconds. The machine was saturated by other work, so only large ratios mean something. All answers were equal.
+
+| Statement | Crossdock | DuckDB | Remark |
+| --- | ---: | ---: | --- |
+| `transform`; `filter`; `reduce` | 942; 1,005; 1,218 | 412; 527; 606 | `cardinality(a)` alone takes 793: the reader of nested columns is the gap, not the lambda |
+| `array_sort`; `array_distinct`; `map` | 1,539; 1,749; 782 | 1,180; 1,563; 2,403 | |
+| `PIVOT`; `UNPIVOT` | 34; 382 | 60; 241 | |
+| `count(DISTINCT) OVER` | 521 | 127 | Two sorts |
+| `year` and `month`; `date_diff` of hours; of months | 43; 66; 319 | 63; 84; 316 | |
+| `try(100 / k)` with 10% zeros | 8,765, then **85** | 35 | First by bisecting each batch that threw. Now a zero divisor and a failing cast give NULL directly, where every enclosing operator is strict |
+| `regexp_extract_all`; `levenshtein`; `median` | 1,304; 1,784; 90 | 1,566; 1,663; 30 | |
+| `json_extract_scalar` | 3,025, then **1,078** | 625 | A chain over `try_cast` missed the evaluator's single pass. A column is now validated beside the chain |
+| `JSON_TABLE` of 500,000 documents | 6,893 | 204 | Against `unnest(json_extract_string(...))`. The path interpreter normalizes each document and each item again. Not fixed |

@@ -298,8 +298,7 @@ final class ExpressionConverter {
       case ALL_OUTPUTS ->
           throw new QueryException(
               SqlState.SYNTAX_ERROR, "ALL must be the only item of a query's GROUP BY or ORDER BY");
-      case TRY ->
-          convertTry(
+      case TRY -> TryExpressions.catchErrors(
               coercions.resolveUntyped(withoutMultiplier().convertExpression(operands.getFirst())));
       case QUERY, DESCRIPTION, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, COLLATE, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);
@@ -471,18 +470,6 @@ final class ExpressionConverter {
         reference,
         convertExpression(operands.getFirst()),
         () -> convertExpression(operands.getLast()));
-  }
-
-  /**
-   * The second argument is the part whose errors are raised. Only a cast has a kernel without
-   * exceptions.
-   */
-  private static Expression convertTry(Expression value) {
-    Expression operand =
-        value instanceof Expression.Cast cast && !FunctionRegistry.canFail(cast.operand())
-            ? cast.operand()
-            : Literal.ofBoolean(true);
-    return new Expression.Call(FunctionRegistry.TRY_CAST, List.of(value, operand), value.type());
   }
 
   private Expression convertTryCast(RexNode operand, TypeName type) {

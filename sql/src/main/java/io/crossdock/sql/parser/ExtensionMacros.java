@@ -1,5 +1,6 @@
 package io.crossdock.sql.parser;
 
+import org.apache.calcite.sql.SqlIdentifier;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
@@ -105,7 +106,10 @@ public final class ExtensionMacros {
         SyntaxNodes.findConstruct(arguments.getLast()) instanceof Construct.Constant constant
             ? constant.text()
             : "";
-    SqlNode value = TextParser.parseMacro("try_cast($1 AS json)", _ -> arguments.getFirst());
+    // The evaluator shares one pass among the chains over a column, but not over other operands.
+    boolean isColumn = arguments.getFirst() instanceof SqlIdentifier;
+    SqlNode validDocument = TextParser.parseMacro("try_cast($1 AS json)", _ -> arguments.getFirst());
+    SqlNode value = isColumn ? TextParser.parseMacro("$1::json", _ -> arguments.getFirst()) : validDocument;
     Matcher step = JSON_PATH_STEP.matcher(path);
     for (int offset = 1; offset != path.length() || !path.startsWith("$"); offset = step.end()) {
       if (!path.startsWith("$") || !step.region(offset, path.length()).lookingAt()) {
@@ -129,6 +133,8 @@ public final class ExtensionMacros {
                       : Construct.ConstantKind.STRING,
                   key));
     }
-    return value;
+    return isColumn
+        ? SyntaxNodes.createCall(Construct.Form.CASE, SyntaxNodes.createCall(Construct.Form.IS_NOT_NULL, validDocument), value, SyntaxNodes.createNull())
+        : value;
   }
 }
