@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,9 +90,7 @@ final class BuildSeries {
   private List<BucketedCopy.Build> planBuilds(Request request) {
     return planner.apply(
         request,
-        Stream.concat(
-                builtPartsById.values().stream(),
-                Stream.ofNullable(running).map(step -> step.build().part()))
+        builtPartsById.values().stream()
             .map(part -> {
               BitSet buckets = new BitSet();
               buckets.set(0, part.bucketCount());
@@ -104,10 +101,7 @@ final class BuildSeries {
 
   /** Replies at once, unless the statement should wait instead of shuffling the rows itself. */
   void addRequest(Request request) {
-    List<BucketedCopy.Build> builds = new ArrayList<>(planBuilds(request));
-    if (running != null && request.canRead(running.build().part())) {
-      builds.add(running.build());
-    }
+    List<BucketedCopy.Build> builds = planBuilds(request);
     double byteCount = request.demand().shuffledBytes();
     if (builds.isEmpty()) {
       sendReply(request);
