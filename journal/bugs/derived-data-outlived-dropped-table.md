@@ -8,4 +8,4 @@
 
 **Fix.** A part lists the hashes of the directories above its files, and other entries compare each prefix of their path.
 
-**Test.** `DerivedDataTest.erasingAllRowsDeletesEntriesOfEveryKind`.
+**Test.** `DerivedDataErasureTest.erasingAllRowsDeletesEntriesOfEveryKind`.

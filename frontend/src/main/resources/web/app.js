@@ -4,6 +4,7 @@ import {formatQuantity, formatTime} from './format.js';
 import {deriveJobState, getJobKey, isUnfinished, renderJobs} from './jobs.js';
 import {renderLoad} from './load.js';
 import {addCoreUsage, createNodeLink, getNodeState, listLiveWorkers, renderNodes, renderUsage} from './nodes.js';
+import {renderProjections} from './projections.js';
 import {renderStreams, summarizeStreams} from './streams.js';
 
 const REFRESH_INTERVAL_MS = 2000;
@@ -72,6 +73,7 @@ function renderPage() {
   updateElement('usage', renderUsage(snapshot.nodes));
   updateElement('nodes', renderNodes(snapshot.nodes));
   updateElement('streams', renderStreams(snapshot.streams));
+  updateElement('projections', ...renderProjections(snapshot.projections));
   updateElement('jobs', renderJobs(snapshot, stagesByJobKey, {toggleJob, cancelJob}));
   updateElement('page-number', `Page ${pageIndex + 1}`);
   getElement('newer').disabled = pageIndex === 0;
@@ -120,6 +122,7 @@ async function loadSnapshot(signal) {
     ...['streams', 'checkpoints', 'source_offsets', 'load_samples'].map(loadTable),
     snapshot ? {user: snapshot.user} : loadTable('user'),
   ]));
+  next.projections = next.user.is_superuser ? await requestJson('projections', {signal}) : [];
   addCoreUsage(next.nodes, snapshot?.nodes ?? [], next.nodesMillis - snapshot?.nodesMillis);
   return {...next, streams: summarizeStreams(next, snapshot?.streams ?? [])};
 }

@@ -203,6 +203,13 @@ public final class IcebergTable {
     return TableOptions.formatOptions(metadata);
   }
 
+  /** Returns the columns of the option {@code bucketed_by}, if any. */
+  public List<TableColumn> getBucketKeys() {
+    return TableOptions.getBucketKeyIds(metadata).stream()
+        .flatMap(id -> getColumns().stream().filter(column -> column.fieldId() == id))
+        .toList();
+  }
+
   /** Returns a text that differs for each partition spec that the table can have. */
   public String getPartitionSpecKey() {
     return metadata.defaultSpecId()

@@ -1,5 +1,10 @@
 package io.crossdock.catalog;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WriteTarget.Compression;
@@ -40,6 +45,11 @@ final class TableOptions {
   private static final String RETENTION_OPTION = "snapshot_retention";
   private static final String UPDATE_MODE_OPTION = "update_mode";
   private static final String UPDATE_MODE_PROPERTY = "crossdock.update-mode";
+  private static final String BUCKET_KEY_OPTION = "bucketed_by";
+
+  /** Field ids, which a renamed column keeps. */
+  private static final String BUCKET_KEY_PROPERTY = "crossdock.bucketed-by";
+
   private static final String MERGE_ON_READ = "merge-on-read";
   private static final List<String> UPDATE_MODES = List.of("auto", MERGE_ON_READ, "copy-on-write");
 
@@ -65,6 +75,8 @@ final class TableOptions {
               + ")(?:\\s+(?<direction>asc|desc))?(?:\\s+nulls\\s+(?<nulls>first|last))?"
               + SEPARATOR,
           Pattern.CASE_INSENSITIVE);
+  private static final Pattern KEY_TERM =
+      Pattern.compile("\\G\\s*(?<column>" + IDENTIFIER + ")" + SEPARATOR);
   static final Pattern TRANSFORM_NAME = Pattern.compile("([a-z]+)(?:\\[(\\d+)])?");
   private static final Map<String, Compression> CODECS =
       Map.of(
@@ -136,6 +148,8 @@ final class TableOptions {
         switch (option.getKey().toLowerCase(Locale.ROOT)) {
           case "partitioning" -> spec = parsePartitioning(schema, value);
           case "sorted_by" -> sortOrder = parseSortOrder(schema, value);
+          case BUCKET_KEY_OPTION ->
+              properties.put(BUCKET_KEY_PROPERTY, parseBucketKey(schema, value));
           case "compression" ->
               properties.put(TableProperties.PARQUET_COMPRESSION, parseCodec(value));
           case "target_file_size_bytes" ->
@@ -145,7 +159,7 @@ final class TableOptions {
           case UPDATE_MODE_OPTION -> properties.put(UPDATE_MODE_PROPERTY, parseUpdateMode(value));
           default ->
               throw new IllegalArgumentException(
-                  "the table options are partitioning, sorted_by, compression, target_file_size_bytes, snapshot_retention and update_mode");
+                  "the table options are partitioning, sorted_by, bucketed_by, compression, target_file_size_bytes, snapshot_retention and update_mode");
         }
       } catch (IllegalArgumentException | ValidationException failure) {
         throw new QueryException(
@@ -156,6 +170,35 @@ final class TableOptions {
       }
     }
     return new Layout(spec, sortOrder, properties);
+  }
+
+  private static String parseBucketKey(Schema schema, String text) {
+    Set<Integer> fieldIds = new LinkedHashSet<>();
+    Matcher term = KEY_TERM.matcher(text);
+    for (int position = 0; position < text.length(); position = term.end()) {
+      if (!term.find()) {
+        throw new IllegalArgumentException("expected a column at character " + (position + 1));
+      }
+      NestedField field = findColumn(schema, term.group("column"));
+      if (!field.type().isPrimitiveType()) {
+        throw new IllegalArgumentException("column \"%s\" has a nested type".formatted(field.name()));
+      } else if (!fieldIds.add(field.fieldId())) {
+        throw new IllegalArgumentException("column \"%s\" is listed twice".formatted(field.name()));
+      }
+    }
+    return Joiner.on(',').join(fieldIds);
+  }
+
+  /** Returns the field ids of {@code bucketed_by}, or none if one of them has been dropped. */
+  static List<Integer> getBucketKeyIds(TableMetadata metadata) {
+    List<Integer> fieldIds =
+        Splitter.on(',')
+            .splitToStream(metadata.property(BUCKET_KEY_PROPERTY, ""))
+            .map(id -> Objects.requireNonNullElse(Ints.tryParse(id), -1))
+            .toList();
+    return fieldIds.stream().allMatch(id -> metadata.schema().asStruct().field(id) != null)
+        ? fieldIds
+        : List.of();
   }
 
   private static String parseUpdateMode(String value) {
@@ -213,6 +256,11 @@ final class TableOptions {
                         quoteColumn(metadata, field.sourceId()),
                         field.direction(),
                         field.nullOrder()))
+            .collect(Collectors.joining(", ")));
+    options.put(
+        BUCKET_KEY_OPTION,
+        getBucketKeyIds(metadata).stream()
+            .map(id -> quoteColumn(metadata, id))
             .collect(Collectors.joining(", ")));
     String codec = metadata.property(TableProperties.PARQUET_COMPRESSION, "zstd");
     options.put("compression", CODECS.containsKey(codec) && !codec.equals("zstd") ? codec : "");

@@ -236,6 +236,14 @@ public final class TableStore implements ScanPlanner {
     return table;
   }
 
+  /** Returns the root directories of the cached versions with {@code bucketed_by}. Never blocks. */
+  public Set<String> listBucketedDirectories() {
+    return tables.asMap().values().stream()
+        .filter(table -> !table.getBucketKeys().isEmpty())
+        .map(IcebergTable::getRootDirectory)
+        .collect(Collectors.toSet());
+  }
+
   private TableMetadata parseMetadata(String location) {
     try {
       return TableMetadataParser.read(readOnlyIo, location);

@@ -159,6 +159,7 @@ public final class WebServer implements AutoCloseable {
           "/jobs.js",
           "/load.js",
           "/nodes.js",
+          "/projections.js",
           "/stages.js",
           "/streams.js" ->
           Reply.ofResource(path.substring(1), "text/javascript");
@@ -177,6 +178,7 @@ public final class WebServer implements AutoCloseable {
           "/api/load_samples",
           "/api/tasks",
           "/api/checkpoints",
+          "/api/projections",
           "/api/source_offsets",
           "/api/streams" ->
           Reply.ofJson(200, client.readSystemTable(path.substring("/api/".length())));

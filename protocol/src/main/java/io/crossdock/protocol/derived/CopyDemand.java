@@ -11,6 +11,7 @@ import java.util.List;
  * a {@link Reply}: at once, or when the parts that are worth waiting for have been built.
  *
  * @param usedPartIds the parts that the statement can read, unless an earlier demand had them
+ * @param savedBytes the work that those parts save, in the unit of {@code shuffledBytes}
  * @param shuffledBytes its work on the rows that those parts lack, as the size of an equally costly
  *     shuffle
  * @param minCoverage the statement reads no parts that have a smaller share of its rows
@@ -21,6 +22,7 @@ public record CopyDemand(
     PlanNode.TableScan scan,
     List<TableColumn> keys,
     List<String> usedPartIds,
+    double savedBytes,
     double shuffledBytes,
     double minCoverage,
     WorkloadClass workloadClass,

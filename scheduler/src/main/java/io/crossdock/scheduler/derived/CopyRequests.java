@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.derived;
 
+import io.crossdock.plan.ScanSource;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.BucketedCopy;
@@ -78,6 +79,17 @@ public final class CopyRequests implements CopyAdvisor {
   }
 
   @Override
+  public boolean isDeclaredKey(PlanNode.TableScan scan, List<Column> keys) {
+    return scan.source() instanceof ScanSource.IcebergTable table
+        && !keys.isEmpty()
+        && catalog
+            .tables
+            .loadTable(table.metadataLocation())
+            .getBucketKeys()
+            .equals(getSourceColumns(scan, keys));
+  }
+
+  @Override
   public @Nullable Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys) {
     List<TableColumn> sourceKeys = getSourceColumns(scan, keys);
     List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
@@ -145,12 +157,16 @@ public final class CopyRequests implements CopyAdvisor {
                 coverage.copy().partIds().contains(held.part().id()) && held.getHeldFraction() < 1)
             .mapToDouble(held -> held.part().rowCount())
             .sum();
-    double scannedBytes =
-        Math.min(
-                scannedRowCount,
-                scannedRowCount * coverage.getUncoveredFraction() + incompleteRowCount)
+    double rowScanBytes =
+        BuildSeries.SCAN_SHARE
             * ProjectionPolicy.estimateRowBytes(
                 scan.columns().stream().map(PlanNode.ScanColumn::source).toList());
+    double remainingBytes =
+        shuffledBytes * coverage.getUncoveredFraction()
+            + rowScanBytes
+                * Math.min(
+                    scannedRowCount,
+                    scannedRowCount * coverage.getUncoveredFraction() + incompleteRowCount);
     demands.put(
         List.of(scan.scanId(), keys),
         new CopyDemand(
@@ -158,7 +174,8 @@ public final class CopyRequests implements CopyAdvisor {
             scan,
             getSourceColumns(scan, keys),
             coverage.copy().partIds().stream().filter(id -> !usedPartIds.contains(id)).toList(),
-            shuffledBytes * coverage.getUncoveredFraction() + BuildSeries.SCAN_SHARE * scannedBytes,
+            shuffledBytes + rowScanBytes * scannedRowCount - remainingBytes,
+            remainingBytes,
             minCoverage,
             workloadClass,
             context,

@@ -45,6 +45,7 @@ public final class DerivedCatalog implements AutoCloseable {
   private final MetadataLog log;
   private final PartRegistry registry;
   private final ProjectionBuilder builder;
+  private final DeclaredProjections declaredProjections;
   private final Cache<ScanSource, SnapshotFiles> snapshots = createSnapshotCache();
 
   /** By table name, the index that was built last, while {@link #snapshots} has it. */
@@ -64,6 +65,7 @@ public final class DerivedCatalog implements AutoCloseable {
     log = context.log();
     registry = new PartRegistry(log, this, scheduler.getCopyInventory());
     builder = new ProjectionBuilder(context, this, registry);
+    declaredProjections = new DeclaredProjections(log, this);
     workers.addListener(registry);
     Transport transport = context.transport();
     transport.registerHandler(
@@ -82,7 +84,8 @@ public final class DerivedCatalog implements AutoCloseable {
 
   /** Requires that the local log is current. */
   public void start() {
-    registry.start();
+    registry.start(builder::recordEviction);
+    declaredProjections.start();
   }
 
   /** Returns this master's rows of {@code system.projections}. */
@@ -141,6 +144,7 @@ public final class DerivedCatalog implements AutoCloseable {
 
   @Override
   public void close() {
+    declaredProjections.close();
     builder.close();
     registry.close();
   }

@@ -1,5 +1,9 @@
 package io.crossdock.scheduler.derived;
 
+import io.crossdock.catalog.IcebergTable;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -21,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,17 +46,21 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
   private static final Keyspace<CopyPart> KEYSPACE =
       new Keyspace<>("projection_parts", CopyPart.class);
 
-  private record Usage(long count, long lastMillis) {}
+  /** The rest of the workers' stores is for the tables' own files. */
+  private static final double MAX_STORE_SHARE = 0.6;
+
+  /** The table version in which a part was last found valid. */
+  private record Check(String location, boolean isDeclared) {}
 
   private final MetadataLog log;
   private final DerivedCatalog catalog;
   private final CopyInventory inventory;
   private final PeriodicTask task = new PeriodicTask();
   private final Set<LiveWorker> workers = new HashSet<>();
-  private final Map<String, Usage> usagesByPartId = new ConcurrentHashMap<>();
+  private final PartUsage usage = new PartUsage(System::currentTimeMillis);
 
-  /** The table version in which each part was last found valid. Only the task's thread uses it. */
-  private final Map<String, String> checkedLocationsByPartId = new HashMap<>();
+  /** Only the task's thread uses it. */
+  private final Map<String, Check> checksByPartId = new HashMap<>();
 
   private long keyspaceVersion = -1;
   private LiveParts liveParts = new LiveParts(0, Set.of());
@@ -65,10 +72,13 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
   }
 
   /** Requires that the local log is current, because workers delete the parts that it lacks. */
-  void start() {
+  void start(Consumer<CopyPart> evictionListener) {
     log.addListener(this::publishParts);
     publishParts(log.getLocalSnapshot());
-    task.start("projection-check", CHECK_INTERVAL, this::removeObsoleteParts);
+    task.start("projection-check", CHECK_INTERVAL, () -> {
+removeObsoleteParts();
+evictParts(evictionListener);
+});
   }
 
   private synchronized void publishParts(MetadataSnapshot snapshot) {
@@ -111,15 +121,31 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
     publishParts(log.getLocalSnapshot());
   }
 
-  void recordUse(List<String> partIds) {
-    Usage use = new Usage(1, System.currentTimeMillis());
-    partIds.forEach(id ->
-        usagesByPartId.merge(
-            id, use, (earlier, _) -> new Usage(earlier.count() + 1, use.lastMillis())));
+  void recordUse(List<String> partIds, double savedBytes) {
+    usage.recordUse(
+        partIds.stream().map(inventory::findPart).filter(Objects::nonNull).toList(), savedBytes);
   }
 
-  private Usage getUsage(CopyPart part) {
-    return usagesByPartId.computeIfAbsent(part.id(), _ -> new Usage(0, System.currentTimeMillis()));
+  /** Returns what all projections may take of the workers' stores. */
+  long getLimitBytes() {
+    return (long) (MAX_STORE_SHARE * inventory.getLimitBytes());
+  }
+
+  /** The stores would evict single buckets, each of which costs a scan of its whole part. */
+  private void evictParts(Consumer<CopyPart> listener) {
+    if (!log.isLeader()) {
+      return;
+    }
+    // A worker that registers between these calls must raise the limit, and not only the sizes.
+    List<HeldPart> parts = inventory.listParts();
+    long limitBytes = getLimitBytes();
+    Predicate<HeldPart> isSuperseded = held -> ProjectionPolicy.isSuperseded(held.part(), parts);
+    List<HeldPart> evicted = usage.selectEvictedParts(parts, limitBytes, isSuperseded);
+    if (!evicted.isEmpty()) {
+      removeParts(evicted.stream().map(held -> held.part().id()).toList());
+      evicted.stream().filter(isSuperseded.negate()).map(HeldPart::part).forEach(listener);
+      LOGGER.info("Evicted {} projection parts to stay within {} bytes", evicted.size(), limitBytes);
+    }
   }
 
   /** Only the leader returns rows. */
@@ -132,7 +158,7 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
     for (HeldPart held : inventory.listParts()) {
       Relation table = relationsById.get(held.part().relationId());
       if (table != null) {
-        rows.add(ProjectionRow.of(held, table.getQualifiedName(), getUsage(held.part()).count()));
+        rows.add(ProjectionRow.of(held, table.getQualifiedName(), usage));
       }
     }
     return rows;
@@ -150,8 +176,8 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
   private void removeObsoleteParts() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     Map<String, CopyPart> parts = log.isLeader() ? snapshot.list(KEYSPACE) : Map.of();
-    usagesByPartId.keySet().retainAll(parts.keySet());
-    checkedLocationsByPartId.keySet().retainAll(parts.keySet());
+    usage.retainParts(parts.keySet());
+    checksByPartId.keySet().retainAll(parts.keySet());
     if (parts.isEmpty()) {
       return;
     }
@@ -170,29 +196,32 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
     String location = table == null ? null : table.metadataLocation();
     if (table == null || location == null) {
       return false;
-    } else if (location.equals(checkedLocationsByPartId.get(part.id()))) {
+    }
+    Check check = checksByPartId.get(part.id());
+    if (check != null && check.location().equals(location)) {
       return true;
     }
     try {
       ScanSource source = new ScanSource.IcebergTable(table.getQualifiedName(), location);
-      checkedLocationsByPartId.put(part.id(), location);
+      IcebergTable version = catalog.tables.loadTable(location);
       if (catalog.getSnapshotFiles(source, List.of()).hasFilesOf(part)
-          && catalog.tables.loadTable(location).getColumns().containsAll(part.columns())) {
+          && version.getColumns().containsAll(part.columns())) {
+        checksByPartId.put(
+            part.id(), new Check(location, version.getBucketKeys().equals(part.keys())));
         return true;
       }
     } catch (RuntimeException failure) {
       LOGGER.info("Cannot check the projection part {}: {}", part.id(), failure.toString());
       // An outage of the blob store must not discard the part. The next run checks it again.
-      checkedLocationsByPartId.remove(part.id());
       return true;
     }
-    checkedLocationsByPartId.remove(part.id());
     return false;
   }
 
   private boolean isUnused(CopyPart part) {
-    long idleMillis = System.currentTimeMillis() - getUsage(part).lastMillis();
-    return idleMillis > IDLE_TIMEOUT.toMillis()
+    long idleMillis = System.currentTimeMillis() - usage.getUsage(part.id()).lastMillis();
+    Check check = checksByPartId.get(part.id());
+    return (idleMillis > IDLE_TIMEOUT.toMillis() && check != null && !check.isDeclared())
         || (idleMillis > SUPERSEDED_TIMEOUT.toMillis()
             && ProjectionPolicy.isSuperseded(part, inventory.listParts()));
   }

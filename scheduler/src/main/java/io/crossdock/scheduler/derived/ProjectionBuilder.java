@@ -2,6 +2,7 @@ package io.crossdock.scheduler.derived;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.crossdock.catalog.IcebergTable;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
@@ -87,6 +88,12 @@ final class ProjectionBuilder implements AutoCloseable {
    */
   private static final long BUCKET_OVERHEAD_BYTES = 64 << 10;
 
+  /**
+   * An evicted part is built again after statements have shuffled this multiple of it, so
+   * projections that displace each other add little to the load.
+   */
+  private static final int EVICTION_COST_FACTOR = 8;
+
   private record ProjectionName(String relationId, List<TableColumn> keys) {}
 
   /** Only {@link #executor} uses it. */
@@ -101,6 +108,9 @@ final class ProjectionBuilder implements AutoCloseable {
      * parts only without it, so a small table that changes often is not built each time.
      */
     double unpaidBytes;
+
+    /** Whether {@link #unpaidBytes} includes an eviction. */
+    boolean isEvicted;
 
     Projection(ProjectionName name) {
       policy = new ProjectionPolicy(name.relationId(), name.keys());
@@ -149,7 +159,7 @@ final class ProjectionBuilder implements AutoCloseable {
 
   private CompletableFuture<CopyDemand.Reply> applyDemand(CopyDemand demand) {
     queuedDemandCount.decrementAndGet();
-    registry.recordUse(demand.usedPartIds());
+    registry.recordUse(demand.usedPartIds(), demand.savedBytes() / demand.sizeFactor());
     // Parts have only current files, also if the statement reads another version.
     String tableName = ((ScanSource.IcebergTable) demand.scan().source()).name();
     Relation table =
@@ -162,8 +172,8 @@ final class ProjectionBuilder implements AutoCloseable {
     }
     ScanSource.IcebergTable source =
         new ScanSource.IcebergTable(tableName, table.metadataLocation());
-    List<TableColumn> tableColumns =
-        catalog.tables.loadTable(source.metadataLocation()).getColumns();
+    IcebergTable version = catalog.tables.loadTable(source.metadataLocation());
+    List<TableColumn> tableColumns = version.getColumns();
     Set<TableColumn> columns =
         demand.scan().columns().stream()
             .map(PlanNode.ScanColumn::source)
@@ -182,9 +192,10 @@ final class ProjectionBuilder implements AutoCloseable {
             demand.minCoverage(),
             snapshot);
     Projection projection = projections.get(new ProjectionName(table.id(), demand.keys()));
-    projection.policy.recordScan(scan, tableColumns);
+    projection.policy.recordScan(scan, tableColumns, version.getBucketKeys().equals(demand.keys()));
     projection.unpaidBytes =
         Math.max(0, projection.unpaidBytes - demand.shuffledBytes() / demand.sizeFactor());
+    projection.isEvicted &= projection.unpaidBytes > 0;
     BuildSeries.Request request =
         new BuildSeries.Request(demand, scan, source, snapshot, new CompletableFuture<>());
     addRequest(projection, request);
@@ -201,7 +212,7 @@ final class ProjectionBuilder implements AutoCloseable {
       boolean addsParts = projection.unpaidBytes == 0;
       BuildSeries series =
           new BuildSeries(
-              (next, builtParts) -> planBuilds(projection.policy, next, builtParts, addsParts));
+              (next, builtParts) -> planBuilds(projection, next, builtParts, addsParts));
       series.addRequest(request);
       if (series.hasRequests()) {
         projection.series = series;
@@ -211,7 +222,7 @@ final class ProjectionBuilder implements AutoCloseable {
   }
 
   private List<BucketedCopy.Build> planBuilds(
-      ProjectionPolicy policy,
+      Projection projection,
       BuildSeries.Request request,
       Collection<HeldPart> builtParts,
       boolean addsParts) {
@@ -223,15 +234,36 @@ final class ProjectionBuilder implements AutoCloseable {
     Iterables.concat(inventory.listParts(), builtParts)
         .forEach(held -> partsById.put(held.part().id(), held));
     List<HeldPart> parts = List.copyOf(partsById.values());
-    return policy
+    return projection.policy
         .chooseBuilds(
             request.scan(),
             request.snapshot(),
             parts,
             getCapacity(parts, workers, request.demand().sizeFactor()))
         .stream()
-        .filter(build -> addsParts || partsById.containsKey(build.part().id()))
+        .filter(build ->
+            partsById.containsKey(build.part().id())
+                || (request.demand().shuffledBytes() > 0
+                    ? addsParts
+                    : !projection.isEvicted && exceedsOverhead(build.part())))
         .toList();
+  }
+
+  private static boolean exceedsOverhead(CopyPart part) {
+    return estimateBytes(part) >= (double) BUCKET_OVERHEAD_BYTES * part.bucketCount();
+  }
+
+  private static double estimateBytes(CopyPart part) {
+    return part.rowCount() * ProjectionPolicy.estimateRowBytes(part.columns());
+  }
+
+  /** Never blocks. */
+  void recordEviction(CopyPart part) {
+    executor.execute(() -> {
+      Projection projection = projections.get(new ProjectionName(part.relationId(), part.keys()));
+      projection.unpaidBytes += EVICTION_COST_FACTOR * estimateBytes(part);
+      projection.isEvicted = true;
+    });
   }
 
   private ProjectionPolicy.Capacity getCapacity(
@@ -249,7 +281,7 @@ final class ProjectionBuilder implements AutoCloseable {
             .mapToLong(worker -> worker.memoryBytes() / worker.coreCount())
             .min()
             .orElseThrow(),
-        inventory.getLimitBytes(),
+        registry.getLimitBytes(),
         sizeFactor);
   }
 
@@ -361,19 +393,22 @@ final class ProjectionBuilder implements AutoCloseable {
     return true;
   }
 
+  static PlanNode.TableScan createScan(ScanSource source, List<TableColumn> columns) {
+    IdAllocator ids = new IdAllocator();
+    return PlanNode.TableScan.of(
+        0,
+        source,
+        columns.stream()
+            .map(column ->
+                new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
+            .toList());
+  }
+
   /** Returns a scan, a stage that stores its buckets, and a root without rows. */
   private JobPlan createPlan(
       BucketedCopy.Build build, ScanSource source, EvaluationContext evaluation) {
     CopyPart part = build.part();
-    IdAllocator ids = new IdAllocator();
-    PlanNode.TableScan scan =
-        PlanNode.TableScan.of(
-            0,
-            source,
-            part.columns().stream()
-                .map(column ->
-                    new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
-                .toList());
+    PlanNode.TableScan scan = createScan(source, part.columns());
     List<Column> keys = part.keys().stream().map(scan::getColumn).toList();
     List<Stage> stages =
         List.of(

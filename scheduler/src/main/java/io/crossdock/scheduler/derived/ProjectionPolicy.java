@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /**
  * Decides from the recent scans of one table by one key which parts to build. A file enters a part
- * when a second statement requests it. Not thread-safe.
+ * when a second statement requests it, or at the first request if the table declares the key. Not thread-safe.
  */
 final class ProjectionPolicy {
   private static final int MAX_SCAN_COUNT = 64;
@@ -47,8 +47,11 @@ final class ProjectionPolicy {
   /** Each query shuffles the uncovered files, until they have this share of its rows. */
   private static final double MIN_PART_SHARE = 0.02;
 
-  /** A low estimate, which rejects a projection that cannot fit before its first build. */
-  private static final double BYTES_PER_VALUE = 1.5;
+  /**
+   * A low estimate for both replicas, which rejects a projection that cannot fit before its first
+   * build.
+   */
+  private static final double BYTES_PER_VALUE = 2.5;
 
   /** Parts keep their bucket count until the cluster has this many shards for each bucket. */
   private static final int MAX_SHARDS_PER_BUCKET = 8;
@@ -100,7 +103,7 @@ final class ProjectionPolicy {
    *
    * @param hasLiveReplica whether a worker can store a bucket
    * @param coreBytes the least worker memory per core
-   * @param limitBytes the sum of the sizes of the workers' stores
+   * @param limitBytes what all projections may take of the workers' stores
    */
   record Capacity(
       int bucketCount,
@@ -115,6 +118,9 @@ final class ProjectionPolicy {
 
   /** The newest first. */
   private final List<Scan> scans = new ArrayList<>();
+
+  /** All columns of the table if it declares {@link #keys}, and otherwise none. */
+  private List<TableColumn> declaredColumns = List.of();
 
   ProjectionPolicy(String relationId, List<TableColumn> keys) {
     this.relationId = relationId;
@@ -149,7 +155,8 @@ final class ProjectionPolicy {
   /**
    * Keeps the last two scans of each set of columns, so that frequent ones displace no daily one.
    */
-  void recordScan(Scan scan, List<TableColumn> tableColumns) {
+  void recordScan(Scan scan, List<TableColumn> tableColumns, boolean isDeclared) {
+    declaredColumns = isDeclared ? tableColumns : List.of();
     scans.addFirst(scan);
     Multiset<Set<TableColumn>> counts = HashMultiset.create();
     Set<List<?>> statements = new HashSet<>();
@@ -198,11 +205,13 @@ final class ProjectionPolicy {
         || dueRowCount < MIN_PART_SHARE * snapshot.countRows(files)
         || dueRowCount + snapshot.countRows(files.stream().filter(coveredFiles::contains).toList())
             <= scan.minCoverage() * snapshot.countRows(files)
-        || BYTES_PER_VALUE * snapshot.countRows(files) * scan.columns().size()
-            > capacity.limitBytes()) {
+        || !fitsStores(snapshot.countRows(files), scan.columns(), capacity)) {
       return builds;
     }
-    Set<TableColumn> columns = chooseColumns(scan, dueFiles, snapshot);
+    Set<TableColumn> columns =
+        !declaredColumns.isEmpty() && fitsStores(snapshot.rowCount, declaredColumns, capacity)
+            ? Set.copyOf(declaredColumns)
+            : chooseColumns(scan, dueFiles, snapshot);
     double maxRowCount =
         Math.min(
                 MAX_BUCKET_ROW_COUNT,
@@ -217,6 +226,11 @@ final class ProjectionPolicy {
     return builds;
   }
 
+  private static boolean fitsStores(
+      long rowCount, Collection<TableColumn> columns, Capacity capacity) {
+    return BYTES_PER_VALUE * rowCount * columns.size() <= capacity.limitBytes();
+  }
+
   private static Set<FileId> listFiles(List<HeldPart> parts) {
     return parts.stream().flatMap(held -> held.part().files().stream()).collect(Collectors.toSet());
   }
@@ -225,6 +239,9 @@ final class ProjectionPolicy {
    * A file that has a part gets another only for columns that an earlier statement requested too.
    */
   private boolean isDue(Scan scan, FileId file, boolean hasPart) {
+    if (!declaredColumns.isEmpty()) {
+      return true;
+    }
     Set<TableColumn> newColumns = new HashSet<>(scan.columns());
     for (Scan other : scans) {
       if (other.statementId() != scan.statementId() && other.hasFile(file)) {
@@ -244,6 +261,7 @@ final class ProjectionPolicy {
     Set<TableColumn> columns = new HashSet<>(scan.columns());
     for (Scan other : scans) {
       if (Sets.union(columns, other.columns()).size() <= 2 * scan.columns().size()
+          && other.columns().size() != declaredColumns.size()
           && 2 * snapshot.countRows(files.stream().filter(other::hasFile).toList())
               >= snapshot.countRows(files)) {
         columns.addAll(other.columns());

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
  * @param replicatedBucketCount those that both replicas have
  * @param sizeBytes on all workers
  * @param useCount the statements that have selected the part since this master became the leader
+ * @param savedBytes the estimated shuffles that they have avoided; earlier ones count less
  */
 public record ProjectionRow(
     String partId,
@@ -27,8 +28,9 @@ public record ProjectionRow(
     int heldBucketCount,
     int replicatedBucketCount,
     long sizeBytes,
-    long useCount) {
-  static ProjectionRow of(HeldPart held, String tableName, long useCount) {
+    long useCount,
+    long savedBytes) {
+  static ProjectionRow of(HeldPart held, String tableName, PartUsage usage) {
     CopyPart part = held.part();
     return new ProjectionRow(
         part.id(),
@@ -42,7 +44,8 @@ public record ProjectionRow(
         part.bucketCount() - held.findMissingBuckets().cardinality(),
         (int) held.firstBuckets().stream().filter(held.secondBuckets()::get).count(),
         held.sizeBytes(),
-        useCount);
+        usage.getUsage(part.id()).count(),
+        (long) usage.getSavedBytes(part.id()));
   }
 
   private static String formatNames(List<TableColumn> columns) {

@@ -5,6 +5,7 @@ import static io.crossdock.vector.WorkloadClass.INTERACTIVE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.EvaluationContext;
@@ -50,6 +51,7 @@ final class ProjectionPolicyTest {
       new BuildSeries((request, builtParts) -> chooseBuilds(request.scan(), builtParts));
   private long limitBytes = Long.MAX_VALUE;
   private long statementId;
+  private boolean isDeclared;
 
   @Test
   void buildsOnlyFilesThatTwoStatementsRequest() {
@@ -155,6 +157,39 @@ final class ProjectionPolicyTest {
   }
 
   @Test
+  void declaredKeyGetsAllColumnsAtTheFirstRequestIfTheyFit() {
+    isDeclared = true;
+    assertThat(runScan(0, 10, 0, 1))
+        .isNotEmpty()
+        .allMatch(build -> build.part().columns().size() == COLUMNS.size());
+    limitBytes = 1L << 30;
+    assertThat(runScan(0, 100, IntStream.range(0, COLUMNS.size()).toArray())).isEmpty();
+    List<BucketedCopy.Build> builds = runScan(0, 100, 0, 1);
+    assertThat(countFiles(builds)).isEqualTo(90);
+    assertThat(builds).allMatch(build -> build.part().columns().size() == 2);
+  }
+
+  @Test
+  void evictsThePartsThatHaveRecentlySavedTheLeastPerByte() {
+    AtomicLong clock = new AtomicLong();
+    PartUsage usage = new PartUsage(clock::get);
+    runScan(0, 16, 0, 1);
+    List<HeldPart> held =
+        runScan(0, 16, 0, 1).stream()
+            .map(build -> new HeldPart(build.part(), new BitSet(), new BitSet(), 100))
+            .toList();
+    usage.recordUse(held.subList(0, 1), 10_000);
+    clock.addAndGet(Duration.ofDays(7).toMillis());
+    usage.recordUse(held.subList(1, 3), 400);
+    usage.recordUse(held.subList(1, 2), 100);
+    assertThat(usage.selectEvictedParts(held, 400, _ -> false)).isEmpty();
+    assertThat(usage.selectEvictedParts(held, 150, _ -> false))
+        .containsExactly(held.get(0), held.get(3), held.get(2));
+    assertThat(usage.selectEvictedParts(held, 350, held.get(1)::equals))
+        .containsExactly(held.get(1));
+  }
+
+  @Test
   void buildsNoPartThatCoversTooLittleOfTheScan() {
     runScan(94, 100, 0, 4, 5);
     assertThat(runScan(0, 100, 0, 1)).isEmpty();
@@ -248,7 +283,7 @@ final class ProjectionPolicyTest {
             List.of(),
             0.25,
             snapshot);
-    policy.recordScan(scan, COLUMNS);
+    policy.recordScan(scan, COLUMNS, isDeclared);
     return scan;
   }
 
@@ -291,6 +326,7 @@ final class ProjectionPolicyTest {
             PlanNode.TableScan.of(0, source, List.of()),
             COLUMNS.subList(0, 1),
             List.of(),
+            0,
             shuffledRowCount * ProjectionPolicy.estimateRowBytes(scan.columns()),
             scan.minCoverage(),
             workloadClass,

@@ -34,6 +34,11 @@ final class ShuffleAvoidanceTest {
     }
 
     @Override
+    public boolean isDeclaredKey(TableScan scan, List<Column> keys) {
+      return false;
+    }
+
+    @Override
     public Coverage findCoverage(TableScan scan, List<Column> keys) {
       return new Coverage(new BucketedCopy(bucketCount, List.of(), null), 1, coveredShare, 0);
     }

@@ -22,6 +22,9 @@ public interface CopyAdvisor {
     }
   }
 
+  /** Returns whether {@code keys}, which {@code scan} outputs, are its table's bucket key. */
+  boolean isDeclaredKey(PlanNode.TableScan scan, List<Column> keys);
+
   /**
    * Returns null if the table's files cannot be listed. All results for one statement have the same
    * bucket count.

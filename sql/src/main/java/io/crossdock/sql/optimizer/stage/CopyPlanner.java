@@ -86,7 +86,7 @@ final class CopyPlanner {
             .toList();
     return scannedKeys.stream()
         .map(List::of)
-        .filter(this::hasFewRowsPerValue)
+        .filter(key -> isBucketKey(input, key))
         .findFirst()
         .orElse(scannedKeys);
   }
@@ -145,8 +145,20 @@ final class CopyPlanner {
         replaceScan(input.root(), scan, Project.ofColumns(reader.root(), scan.outputs())));
   }
 
+  /** Returns whether buckets by {@code keys} would have about equal shares of {@code input}. */
+  boolean isBucketKey(Fragment input, List<Column> keys) {
+    if (hasFewRowsPerValue(keys)) {
+      return true;
+    }
+    TableScan scan = findReplaceableScan(input);
+    return advisor != null
+        && scan != null
+        && scan.outputs().containsAll(keys)
+        && advisor.isDeclaredKey(scan, keys);
+  }
+
   /** Assumes that the columns are independent. The build fails if a bucket turns out large. */
-  boolean hasFewRowsPerValue(List<Column> keys) {
+  private boolean hasFewRowsPerValue(List<Column> keys) {
     List<ColumnEstimate> estimates =
         keys.stream().map(estimator::findTableEstimate).filter(Objects::nonNull).toList();
     double valueCount =
@@ -163,7 +175,7 @@ final class CopyPlanner {
     if (advisor == null
         || scan == null
         || !scan.outputs().containsAll(keys)
-        || !hasFewRowsPerValue(keys)
+        || !isBucketKey(input, keys)
         || !costModel.prefersCopy(0, shuffledRows)) {
       return null;
     }

@@ -503,7 +503,7 @@ public final class StagePlanner {
     }
     List<Column> probeKeys = partitionKeys.stream().map(JoinKey::left).toList();
     List<Column> buildKeys = partitionKeys.stream().map(JoinKey::right).toList();
-    if (copyPlanner.hasFewRowsPerValue(probeKeys)) {
+    if (copyPlanner.isBucketKey(probe, probeKeys)) {
       probe = copyPlanner.partitionJoinInput(probe, probeKeys, estimator.getSize(join.left()));
       build = copyPlanner.partitionJoinInput(build, buildKeys, estimator.getSize(join.right()));
     }
