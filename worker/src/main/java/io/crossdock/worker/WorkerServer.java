@@ -326,6 +326,8 @@ public final class WorkerServer implements AutoCloseable {
       case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
       case MasterMessage.GrantShards(AttemptId attempt, ShardGrant grant) ->
           tasks.addGrant(attempt, grant);
+      case MasterMessage.SetRemainingWork work ->
+          context.cpuScheduler().setRemainingWork(work.jobId(), work.nanosPerCore());
       case MasterMessage.UpdateSplitCache update -> tasks.updateSplitCache(update, master);
       case MasterMessage.AttachSplits splits -> tasks.attachSplits(splits, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);
@@ -439,18 +441,19 @@ public final class WorkerServer implements AutoCloseable {
 
   /**
    * Prepares a planned stop: asks the masters for no new tasks, waits for the running ones and for
-   * streams and last replicas of shards to move, and replicates their output. Returns after a
-   * minute at the latest; what remains is recovered as after a crash.
+   * streams and shards to move, and replicates their output. Returns after a minute at the latest;
+   * what remains is recovered as after a crash.
    */
   public void drain() {
     LOG.info("Worker {} is draining", context.config().name());
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     isDraining = true;
+    shardStore.startDrain();
     sendHeartbeats();
     try {
       do {
         Thread.sleep(DRAIN_NOTICE_PERIOD);
-      } while ((tasks.getTaskCount() > 0 || streams.hasTasks() || peers.isSupplyingLastReplica())
+      } while ((tasks.getTaskCount() > 0 || streams.hasTasks() || !peers.tryHandOffShards())
           && deadlineNanos - System.nanoTime() > 0);
       context
           .segmentStore()

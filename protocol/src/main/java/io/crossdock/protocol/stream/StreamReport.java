@@ -119,7 +119,43 @@ public sealed interface StreamReport {
       @Nullable Long highestEventMicros,
       @Nullable Long syncMillis,
       @Nullable Long tombstoneDeadlineMillis,
-      @Nullable Integer partitionCount) {}
+      @Nullable Integer partitionCount,
+      long cpuNanos) {
+    public OutputProgress(
+        String outputId,
+        String sourceId,
+        SourceOffsets offsets,
+        long watermarkMicros,
+        @Nullable Long highestEventMicros,
+        @Nullable Long syncMillis,
+        @Nullable Long tombstoneDeadlineMillis,
+        @Nullable Integer partitionCount) {
+      this(
+          outputId,
+          sourceId,
+          offsets,
+          watermarkMicros,
+          highestEventMicros,
+          syncMillis,
+          tombstoneDeadlineMillis,
+          partitionCount,
+          0);
+    }
+
+    /** {@code nanos} is the output's part of the CPU time of its source task. */
+    public OutputProgress withCpuNanos(long nanos) {
+      return new OutputProgress(
+          outputId,
+          sourceId,
+          offsets,
+          watermarkMicros,
+          highestEventMicros,
+          syncMillis,
+          tombstoneDeadlineMillis,
+          partitionCount,
+          nanos);
+    }
+  }
 
   /**
    * What one stage of one task has appended in an interval.
@@ -182,13 +218,16 @@ public sealed interface StreamReport {
       DeploymentId deployment, long compactionId, List<WrittenFile> files, @Nullable String error)
       implements StreamReport {}
 
-  /** Kafka has committed all batches of a sink up to {@code checkpointId}. */
-  record MessagesPublished(DeploymentId deployment, String outputId, long checkpointId)
+  /**
+   * Follows each transaction of a sink. Kafka has all its batches up to {@code checkpointId}, and
+   * can have a part of the next.
+   */
+  record MessagesPublished(DeploymentId deployment, String outputId, int attempt, long checkpointId)
       implements StreamReport {}
 
   /** A publication has failed, and can have taken effect in part. */
   record PublicationFailed(
-      DeploymentId deployment, String outputId, SqlState sqlState, String message)
+      DeploymentId deployment, String outputId, int attempt, SqlState sqlState, String message)
       implements StreamReport {}
 
   /**
