@@ -91,6 +91,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Joins and aggregations without a shuffle in each execution](partition-cache.md)
 - [Derived data](derived-data.md)
 - [Projections on shards](projections-on-shards.md)
+- [Projections on a new cluster](projection-cold-start.md)
 - [One input type for scans, and one handler per statement](scan-interface.md)
 - [An independent test of derived data and batch features](batch-feature-test.md)
 

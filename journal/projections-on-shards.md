@@ -65,4 +65,5 @@ Two builds of one bucket, such as a repeated task's, have the same rows in anoth
 - A part has no row positions, so a deletion vector invalidates it, and a sparse `DELETE` invalidates all parts.
 - A shuffle into buckets has 16 to 32 partitions per core, and a consumer sends each producer one request per claim. Grouping them by worker would need a map version in the plan.
 - A master still lays out the scan of all covered files, in case a bucket is missing. That grows with the splits.
-- Parts are evicted by the store's order and by idle time, not by the time that they save. A declared key is not implemented.
+
+[A later entry](projection-cold-start.md) changes how builds are chosen, replicated and evicted, and adds declared keys.

@@ -1,0 +1,77 @@
+# Projections on a new cluster
+
+## Problem
+
+In [the trial from a new load](trial-runs.md#from-a-new-load-again-e48a7434), the projections were complete after 247 s, but 22 of 32 heavy queries never finished.
+The causes below come from that run's `stages.tsv`, its samples of `system.projections`, and the code.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| A part of 3 columns and 6 days was never used | The first q15 was the second request only for the files that the nightly join had scanned. Its plan needs 60% of its rows in parts, and got 7% | A demand names the coverage that its plan needs, and nothing less is built |
+| Three statements stopped waiting with 3 of 11 parts built | They waited only for the route plans. For the events they were refused, because that useless part was being built and a projection ran one fixed series. A statement asked once | Each build is chosen from all pending demands when the previous one ends. A statement asks again after each wait, up to three times |
+| Two statements that were planned *after* the last build shuffled 2 and 13.5 GB | Their plans were right. One of them lost its buckets 90 s **before** the kill, 19 s after its join had started. A read from a peer has a timeout of 2 s, after which the peer is skipped for 5 s in favour of the blob store. A bucket has no such source, so the read failed at once, and a miss that no report explains shuffles the whole part. That load caused the next timeouts | A bucket's read asks its replicas again with a timeout of 10 s, suspected or not |
+| Second replicas lagged by minutes | The reconciler copies 8 MB/s per core under load, sent and received together. 10 GB on 8 cores need at least 310 s | The build writes both replicas |
+| No part had over 96 of 128 buckets replicated at the end | The replacement worker was still filling its 32 shards within that budget. It is no defect of the builds | None here |
+| After the kill, each heavy query scanned the whole table | A statement's cost was its share of missing buckets, so it never waited for the repair. But one missing bucket needs a scan of all files of its part | The cost counts that scan, so the statements share one repair |
+| A part of 11 columns had a `use_count` of 0 | **It was used:** the second nightly join took 64 CPU-seconds instead of 173. A statement's second plan reported no use | It reports them. The build now runs in the batch class, and a waiting query preempts it |
+| Queued jobs kept their plans for minutes | | A job that was queued for over 1 s is planned again, and takes the new plan if that reads further parts |
+
+The timeouts are inferred: the run's counters show 62 misses, but not their reasons, and no other path loses a bucket that a live replica holds.
+
+**Should the nightly join use projections?** Yes. Its second run would shuffle the same rows as the build, and on real nights five of its six days are those of the night before.
+
+## What a build costs
+
+4 workers of one core on one overloaded machine, Garage, freight scale 4, after two earlier builds in the same processes. Bytes are exact; CPU times are single runs.
+
+| Part | Rows | Task CPU per row | Stored per row and replica |
+| --- | ---: | ---: | ---: |
+| Events, 5 columns | 40.0 M | 126 ns | 6.8 bytes |
+| Route plans, 5 columns | 5.2 M | 350 ns | 12.9 bytes |
+
+A row crosses the network twice: in the shuffle, at about 7 bytes between hosts, and to the second replica. No design with two replicas on other workers sends less.
+At the trial's 12 ns per byte, that is 165 ns for a row of the events, so all parts need about 510 core-seconds, or **64 s of 8 cores** (calculated). The profile is flat: 20% copies rows and 7% sorts.
+So the gain is in building each row once, and in shuffling nothing beside the build.
+
+| `bench mixed`, 60 s of warm-up at 1 query/s, one run each; MB | Before | After |
+| --- | ---: | ---: |
+| Second replicas: copied later; written by the builds and sinks | 343; 13 | 6; 353 |
+| Replicas of shuffles | 352 | 83 |
+| Sealed segments | 1,073 | 989 |
+
+A build's shuffle no longer gets a replica, because only a scan precedes it and the buckets are replicated. That is the second row's own gain.
+**This size did not reproduce the overload:** each table is one part, and its build takes seconds. The unit tests replay the trial's order of demands instead.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Give the remaining parts the columns of a later demand | Chosen. Half of all seeds start with two of q14 or two of q15, and the other template would have rebuilt every part. It arrives about a minute into the builds, so now only the first parts are built twice (calculated) |
+| Add a column to a stored bucket | Not built. A bucket would need each row's source position, about 3 bytes or 45% more in every build. Without it, the column needs its key and an order, which is a narrow part |
+| Build at the first statement | Not built. It would save the first nightly join's shuffle, but then the first q14 would no longer wait behind the route plans, and would shuffle the events itself: about 100 core-seconds net (calculated). Every job that runs once would pay for the sort and the second replica |
+| Copy second replicas after all builds | Parts would be usable a quarter earlier, for the same work. But a kill in between costs a scan of the whole table, on a cluster that is working off its backlog |
+| Keep parts across deletion vectors | Not built. Positions cost as above. Subtracting the deleted rows by value needs no positions, but erasure must rewrite the buckets anyway |
+
+Once parts are replaced one by one, old and new ones have different boundaries. Choosing the largest first then left gaps, which were built a third time. A scan now also tries the selection without superseded parts.
+
+## Small tables
+
+Each fault scenario ran 255 to 841 builds, 92% of them of under 100,000 rows, in tables that change every few seconds. A build's cost there is its 128 buckets.
+Each bucket now counts as a shuffle of 64 KB, which statements must have shuffled before the next series adds a part. One statement on a large table repays that, and the first series needs nothing.
+
+## Declared keys
+
+`bucketed_by` is a table property of field ids, and means a projection that is built without a statement.
+
+| Option | Outcome |
+| --- | --- |
+| Iceberg's `bucket` partitioning | It exists. Its count is fixed, it multiplies a day's files, and its tasks ignore the placement map |
+| The load writes the buckets | Every writer, sinks included, would need a second output and its commit. A separate build reads the new files from the shard stores, so it adds only their scan |
+| **A demand from any master that has the table's metadata in its cache** | Chosen. Polling all tables would read the metadata of every view after every checkpoint |
+
+At the trial's density, all 14 columns with both replicas do not fit beside the table. A declaration then only saves the wait for the second statement. It was not timed on a cluster.
+
+## Eviction
+
+The stores evicted single buckets in the order of their use, and each missing bucket costs a scan of its part. The leader now keeps all parts within 60% of the stores, by their saved work per byte.
+The saving is the optimizer's estimate in shuffled bytes, because nobody measures the execution that did not happen. It is covered by a unit test, and was not run on a full cluster.
