@@ -179,6 +179,15 @@ def check_view_of_table() -> None:
         connection.execute("DROP MATERIALIZED VIEW pallet_total")
 
 
+def check_projections() -> None:
+    connection.execute("CREATE TABLE labels WITH (bucketed_by = 'id') AS SELECT i::bigint AS id, 'label-' || i AS name FROM generate_series(1, 500000) t(i)")
+    try:
+        open_page()
+        wait_for_text("#projections tr", "public.labels", "id, name", "500,000")
+    finally:
+        connection.execute("DROP TABLE labels")
+
+
 def check_interrupted_query() -> None:
     open_page()
     expand_job("interrupted_sum")

@@ -202,6 +202,7 @@ class HttpEndpointsTest {
         "check_recursive_queries",
         "check_scheduled_script",
         "check_view_of_table",
+        "check_projections",
         "check_many_workers",
         "check_running_job",
         "check_other_role",
