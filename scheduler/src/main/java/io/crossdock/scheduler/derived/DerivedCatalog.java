@@ -46,6 +46,7 @@ public final class DerivedCatalog implements AutoCloseable {
   private final PartRegistry registry;
   private final ProjectionBuilder builder;
   private final DeclaredProjections declaredProjections;
+  private final GroupSummaries groupSummaries;
   private final Cache<ScanSource, SnapshotFiles> snapshots = createSnapshotCache();
 
   /** By table name, the index that was built last, while {@link #snapshots} has it. */
@@ -68,6 +69,7 @@ public final class DerivedCatalog implements AutoCloseable {
     declaredProjections = new DeclaredProjections(log, this);
     workers.addListener(registry);
     Transport transport = context.transport();
+    groupSummaries = new GroupSummaries(transport, peers);
     transport.registerHandler(
         EntryReport.class,
         (report, origin) -> inventory.applyReport(origin.getConnection(), report));
@@ -86,6 +88,10 @@ public final class DerivedCatalog implements AutoCloseable {
   public void start() {
     registry.start(builder::recordEviction);
     declaredProjections.start();
+  }
+
+  public GroupSummaries getGroupSummaries() {
+    return groupSummaries;
   }
 
   /** Returns this master's rows of {@code system.projections}. */
