@@ -3,8 +3,6 @@ package io.crossdock.catalog;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WriteTarget.Compression;
@@ -19,10 +17,12 @@ import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -181,7 +181,8 @@ final class TableOptions {
       }
       NestedField field = findColumn(schema, term.group("column"));
       if (!field.type().isPrimitiveType()) {
-        throw new IllegalArgumentException("column \"%s\" has a nested type".formatted(field.name()));
+        throw new IllegalArgumentException(
+            "column \"%s\" has a nested type".formatted(field.name()));
       } else if (!fieldIds.add(field.fieldId())) {
         throw new IllegalArgumentException("column \"%s\" is listed twice".formatted(field.name()));
       }

@@ -155,7 +155,8 @@ final class ProjectionTest extends DerivedDataFixture {
         .noneMatch(line -> line.contains("bucketed copy"));
     assertSqlState(reference, "ALTER TABLE visits SET (bucketed_by = 'customer')", "42703");
     for (String keys : List.of("legs", "i, i", "bucket(i, 4)")) {
-      assertSqlState(reference, "ALTER TABLE visits SET (bucketed_by = '%s')".formatted(keys), "22023");
+      assertSqlState(
+          reference, "ALTER TABLE visits SET (bucketed_by = '%s')".formatted(keys), "22023");
     }
   }
 

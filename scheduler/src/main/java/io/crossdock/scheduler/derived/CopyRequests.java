@@ -1,12 +1,12 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.plan.ScanSource;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileId;

@@ -1,9 +1,6 @@
 package io.crossdock.scheduler.derived;
 
 import io.crossdock.catalog.IcebergTable;
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -24,7 +21,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,10 +75,13 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
   void start(Consumer<CopyPart> evictionListener) {
     log.addListener(this::publishParts);
     publishParts(log.getLocalSnapshot());
-    task.start("projection-check", CHECK_INTERVAL, () -> {
-removeObsoleteParts();
-evictParts(evictionListener);
-});
+    task.start(
+        "projection-check",
+        CHECK_INTERVAL,
+        () -> {
+          removeObsoleteParts();
+          evictParts(evictionListener);
+        });
   }
 
   private synchronized void publishParts(MetadataSnapshot snapshot) {
@@ -144,7 +147,8 @@ evictParts(evictionListener);
     if (!evicted.isEmpty()) {
       removeParts(evicted.stream().map(held -> held.part().id()).toList());
       evicted.stream().filter(isSuperseded.negate()).map(HeldPart::part).forEach(listener);
-      LOGGER.info("Evicted {} projection parts to stay within {} bytes", evicted.size(), limitBytes);
+      LOGGER.info(
+          "Evicted {} projection parts to stay within {} bytes", evicted.size(), limitBytes);
     }
   }
 

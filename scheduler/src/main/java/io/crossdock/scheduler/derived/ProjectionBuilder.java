@@ -2,11 +2,11 @@ package io.crossdock.scheduler.derived;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.crossdock.catalog.IcebergTable;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.metadata.Cancellation;
@@ -234,7 +234,8 @@ final class ProjectionBuilder implements AutoCloseable {
     Iterables.concat(inventory.listParts(), builtParts)
         .forEach(held -> partsById.put(held.part().id(), held));
     List<HeldPart> parts = List.copyOf(partsById.values());
-    return projection.policy
+    return projection
+        .policy
         .chooseBuilds(
             request.scan(),
             request.snapshot(),

@@ -26,7 +26,8 @@ import java.util.stream.IntStream;
 
 /**
  * Decides from the recent scans of one table by one key which parts to build. A file enters a part
- * when a second statement requests it, or at the first request if the table declares the key. Not thread-safe.
+ * when a second statement requests it, or at the first request if the table declares the key. Not
+ * thread-safe.
  */
 final class ProjectionPolicy {
   private static final int MAX_SCAN_COUNT = 64;
