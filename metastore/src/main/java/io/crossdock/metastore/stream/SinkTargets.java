@@ -1,13 +1,11 @@
 package io.crossdock.metastore.stream;
 
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.TopicTarget;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -55,7 +53,7 @@ public final class SinkTargets {
    */
   public static void recordRename(MetadataTransaction transaction, Relation table, String newName) {
     String qualifiedName = table.withName(newName).getQualifiedName();
-    boolean isStored = ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5;
+
     for (StreamOutput sink : transaction.list(StreamCatalog.OUTPUTS).values()) {
       if (!sink.isTableSink()) {
         continue;
@@ -68,7 +66,7 @@ public final class SinkTargets {
               "cannot rename table \"%s\" to \"%s\" because sink \"%s\" would continue to append to the table that had that name; run PAUSE JOB before copying that table, and CREATE OR REPLACE SINK after the renames"
                   .formatted(table.name(), newName, sink.sinkName()));
         }
-      } else if (isStored && !names.contains(table.getQualifiedName())) {
+      } else if (!names.contains(table.getQualifiedName())) {
         transaction.put(
             FORMER_NAMES,
             sink.getId(),
@@ -79,7 +77,7 @@ public final class SinkTargets {
     transaction
         .list(StreamCatalog.DROPPED_SINKS)
         .forEach((key, dropped) -> {
-          if (isStored && dropped.hasTarget(table.id(), table.getQualifiedName())) {
+          if (dropped.hasTarget(table.id(), table.getQualifiedName())) {
             transaction.put(
                 StreamCatalog.DROPPED_SINKS, key, dropped.withOtherTableName(qualifiedName));
           }
