@@ -298,7 +298,8 @@ final class ExpressionConverter {
       case ALL_OUTPUTS ->
           throw new QueryException(
               SqlState.SYNTAX_ERROR, "ALL must be the only item of a query's GROUP BY or ORDER BY");
-      case TRY -> TryExpressions.catchErrors(
+      case TRY ->
+          TryExpressions.catchErrors(
               coercions.resolveUntyped(withoutMultiplier().convertExpression(operands.getFirst())));
       case QUERY, DESCRIPTION, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, COLLATE, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);

@@ -1,6 +1,5 @@
 package io.crossdock.sql.parser;
 
-import org.apache.calcite.sql.SqlIdentifier;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -108,8 +108,10 @@ public final class ExtensionMacros {
             : "";
     // The evaluator shares one pass among the chains over a column, but not over other operands.
     boolean isColumn = arguments.getFirst() instanceof SqlIdentifier;
-    SqlNode validDocument = TextParser.parseMacro("try_cast($1 AS json)", _ -> arguments.getFirst());
-    SqlNode value = isColumn ? TextParser.parseMacro("$1::json", _ -> arguments.getFirst()) : validDocument;
+    SqlNode validDocument =
+        TextParser.parseMacro("try_cast($1 AS json)", _ -> arguments.getFirst());
+    SqlNode value =
+        isColumn ? TextParser.parseMacro("$1::json", _ -> arguments.getFirst()) : validDocument;
     Matcher step = JSON_PATH_STEP.matcher(path);
     for (int offset = 1; offset != path.length() || !path.startsWith("$"); offset = step.end()) {
       if (!path.startsWith("$") || !step.region(offset, path.length()).lookingAt()) {
@@ -134,7 +136,11 @@ public final class ExtensionMacros {
                   key));
     }
     return isColumn
-        ? SyntaxNodes.createCall(Construct.Form.CASE, SyntaxNodes.createCall(Construct.Form.IS_NOT_NULL, validDocument), value, SyntaxNodes.createNull())
+        ? SyntaxNodes.createCall(
+            Construct.Form.CASE,
+            SyntaxNodes.createCall(Construct.Form.IS_NOT_NULL, validDocument),
+            value,
+            SyntaxNodes.createNull())
         : value;
   }
 }
