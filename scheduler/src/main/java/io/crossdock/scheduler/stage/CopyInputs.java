@@ -31,8 +31,8 @@ final class CopyInputs {
 
   private final StageRun consumer;
   private final JobSpec job;
-private final JobWorkers workers;
-private final CopyInventory inventory;
+  private final JobWorkers workers;
+  private final CopyInventory inventory;
   private final List<StageRun> producers;
   private final List<CopyOutput> outputs;
   private final int bucketCount;
@@ -41,14 +41,20 @@ private final CopyInventory inventory;
   private PlacementMap holders = PlacementMap.EMPTY;
 
   private CopyInputs(
-      StageRun consumer, List<StageRun> producers, JobSpec job, JobWorkers workers, CopyInventory inventory) {
+      StageRun consumer,
+      List<StageRun> producers,
+      JobSpec job,
+      JobWorkers workers,
+      CopyInventory inventory) {
     this.consumer = consumer;
     this.producers = producers;
     this.job = job;
-this.workers = workers;
-this.inventory = inventory;
+    this.workers = workers;
+    this.inventory = inventory;
     outputs =
-        producers.stream().map(producer -> new CopyOutput(producer, job, workers, inventory)).toList();
+        producers.stream()
+            .map(producer -> new CopyOutput(producer, job, workers, inventory))
+            .toList();
     bucketCount = producers.getFirst().stage.partitionCount();
   }
 
@@ -56,7 +62,8 @@ this.inventory = inventory;
    * Call before the layout of an input of {@code consumer} that has a {@link BucketedCopy}. The
    * first call decides for all such inputs. If none has a part, they stay ordinary shuffles.
    */
-  static void attachTo(StageRun consumer, JobSpec job, JobWorkers workers, CopyInventory inventory) {
+  static void attachTo(
+      StageRun consumer, JobSpec job, JobWorkers workers, CopyInventory inventory) {
     List<StageRun> producers =
         consumer.inputs.stream().filter(input -> input.stage.copy() != null).toList();
     if (consumer.copyInputs != null
@@ -219,7 +226,7 @@ this.inventory = inventory;
 
   /** Makes the inputs ordinary shuffles. */
   void disableCopies() {
- outputs.forEach(output -> output.parts.forEach(output::addMissingTasks));
+    outputs.forEach(output -> output.parts.forEach(output::addMissingTasks));
     for (StageRun producer : producers) {
       producer.copyOutput = null;
       producer.restartTasks(0, producer.tasks.size());

@@ -2,14 +2,11 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
 import io.crossdock.plan.BucketedCopy;
-import io.crossdock.plan.Split;
 import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.plan.table.FileId;
-import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import java.util.ArrayList;
@@ -18,10 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The buckets that a stage with a {@link BucketedCopy} must shuffle. See {@link CopyExchange}. The
@@ -32,6 +26,7 @@ final class CopyOutput {
   static final class Part {
     final HeldPart held;
     private final BitSet shuffledBuckets;
+
     /** The indexes of the scan's splits whose files are in the part. */
     private final BitSet splitIndexes = new BitSet();
 
@@ -81,10 +76,15 @@ final class CopyOutput {
                 .toList();
     Map<Long, BitSet> splitIndexesByPathHash = HashMap.newHashMap(splitFiles.size());
     for (Part part : parts) {
-      part.held.part().files().forEach(id -> splitIndexesByPathHash.put(id.pathHash(), part.splitIndexes));
+      part.held
+          .part()
+          .files()
+          .forEach(id -> splitIndexesByPathHash.put(id.pathHash(), part.splitIndexes));
     }
     for (int index = 0; index < splitFiles.size(); index++) {
-      splitIndexesByPathHash.getOrDefault(splitFiles.get(index).pathHash(), uncoveredSplitIndexes).set(index);
+      splitIndexesByPathHash
+          .getOrDefault(splitFiles.get(index).pathHash(), uncoveredSplitIndexes)
+          .set(index);
     }
   }
 
@@ -100,7 +100,8 @@ final class CopyOutput {
       }
     }
     tasks.addAll(divideSplits(uncoveredSplitIndexes));
-    return new StageLayout(tasks.isEmpty() ? List.of(new TaskInput(List.of(), 0, 0, null, null)) : tasks);
+    return new StageLayout(
+        tasks.isEmpty() ? List.of(new TaskInput(List.of(), 0, 0, null, null)) : tasks);
   }
 
   private List<TaskInput> layOutPart(Part part, int firstTask) {
@@ -116,7 +117,8 @@ final class CopyOutput {
       return List.of();
     }
     List<WorkerSlots> active = WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers());
-    return new LayoutChooser(job, run, workers, active.isEmpty() ? List.copyOf(workers.getLiveWorkers()) : active)
+    return new LayoutChooser(
+            job, run, workers, active.isEmpty() ? List.copyOf(workers.getLiveWorkers()) : active)
         .divideSplits(splitIndexes)
         .tasks();
   }

@@ -1,20 +1,20 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
-import io.crossdock.plan.scan.SplitSelection;
-import io.crossdock.plan.scan.SplitBlock;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.plan.Split;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.hash.Hashing;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.scan.SplitBlock;
+import io.crossdock.plan.scan.SplitSelection;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.rpc.RecordCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** Derives the identity of a data file from any of its splits. */

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.IntMath;
@@ -10,6 +9,7 @@ import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Stage;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -126,7 +126,11 @@ final class LayoutChooser {
   /** Returns fixed tasks for a subset of the splits of the stage's only divided scan. */
   StageLayout divideSplits(BitSet splitIndexes) {
     return sizer.divideSplitsByWorker(
-        job.plan(), run.dividedScanIds.getFirst(), splitIndexes, run.needsCacheAffinity, job.workloadClass());
+        job.plan(),
+        run.dividedScanIds.getFirst(),
+        splitIndexes,
+        run.needsCacheAffinity,
+        job.workloadClass());
   }
 
   /** Returns whether the stage is the middle level of a tree that merges small results. */

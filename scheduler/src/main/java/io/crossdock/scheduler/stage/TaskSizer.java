@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.BitSet;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.crossdock.metastore.job.StageLayout;
@@ -13,6 +12,7 @@ import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -116,16 +116,27 @@ final class TaskSizer {
 
   /** Divides only the splits of one scan that have {@code splitIndexes}. */
   StageLayout divideSplitsByWorker(
-      JobPlan plan, int scanId, BitSet splitIndexes, boolean isRemote, WorkloadClass workloadClass) {
+      JobPlan plan,
+      int scanId,
+      BitSet splitIndexes,
+      boolean isRemote,
+      WorkloadClass workloadClass) {
     List<Split> splits = plan.getSplits(scanId);
     return divideByWorker(
-        splitIndexes.stream().mapToObj(index -> describeSplit(scanId, index, splits.get(index))).toList(),
-        isRemote, workloadClass, null);
+        splitIndexes.stream()
+            .mapToObj(index -> describeSplit(scanId, index, splits.get(index)))
+            .toList(),
+        isRemote,
+        workloadClass,
+        null);
   }
 
   /** With a {@code rowLimit}, it removes the samples from {@code splits}. */
   private StageLayout divideByWorker(
-      List<SizedSplit> splits, boolean isRemote, WorkloadClass workloadClass, @Nullable RowLimit rowLimit) {
+      List<SizedSplit> splits,
+      boolean isRemote,
+      WorkloadClass workloadClass,
+      @Nullable RowLimit rowLimit) {
     List<TaskInput> tasks = new ArrayList<>();
     if (rowLimit != null && rowLimit.startsInWaves()) {
       // The first, last and middle split, in case a filter selects only old or only new rows.

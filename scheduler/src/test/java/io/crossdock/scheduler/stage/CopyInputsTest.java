@@ -196,11 +196,13 @@ final class CopyInputsTest {
   void filesOfCompletePartGetTasksOnlyAfterItsMiss() {
     RunningJob job = submitJob(BASE_FILE, OTHER_FILE);
     List<StartedTask> readers = takeTasks(1);
-    assertThat(readers.getFirst().exchange().parts()).allMatch(part -> part.firstTask() == part.endTask());
+    assertThat(readers.getFirst().exchange().parts())
+        .allMatch(part -> part.firstTask() == part.endTask());
     reportMiss(readers.getFirst(), "other", 0);
     StartedTask scan = takeOnlyTask(0);
     assertThat(scan.assignment().splits().get(0)).containsExactly(OTHER_FILE);
-    assertThat(scan.assignment().attempt().taskIndex()).isEqualTo(scan.exchange().parts().getLast().firstTask());
+    assertThat(scan.assignment().attempt().taskIndex())
+        .isEqualTo(scan.exchange().parts().getLast().firstTask());
     finishTask(scan);
     finishTask(takeOnlyTask(1));
     readers.subList(1, WORKER_COUNT).forEach(this::finishTask);
