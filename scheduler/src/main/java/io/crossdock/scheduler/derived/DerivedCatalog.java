@@ -45,6 +45,7 @@ public final class DerivedCatalog implements AutoCloseable {
   private final MetadataLog log;
   private final PartRegistry registry;
   private final ProjectionBuilder builder;
+  private final DeclaredProjections declaredProjections;
   private final GroupSummaries groupSummaries;
   private final Cache<ScanSource, SnapshotFiles> snapshots = createSnapshotCache();
 
@@ -65,6 +66,7 @@ public final class DerivedCatalog implements AutoCloseable {
     log = context.log();
     registry = new PartRegistry(log, this, scheduler.getCopyInventory());
     builder = new ProjectionBuilder(context, this, registry);
+    declaredProjections = new DeclaredProjections(log, this);
     workers.addListener(registry);
     Transport transport = context.transport();
     groupSummaries = new GroupSummaries(transport, peers);
@@ -84,7 +86,8 @@ public final class DerivedCatalog implements AutoCloseable {
 
   /** Requires that the local log is current. */
   public void start() {
-    registry.start();
+    registry.start(builder::recordEviction);
+    declaredProjections.start();
   }
 
   public GroupSummaries getGroupSummaries() {
@@ -147,6 +150,7 @@ public final class DerivedCatalog implements AutoCloseable {
 
   @Override
   public void close() {
+    declaredProjections.close();
     builder.close();
     registry.close();
   }

@@ -9,6 +9,7 @@ import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Stage;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -122,6 +123,16 @@ final class LayoutChooser {
             run.rowLimit);
   }
 
+  /** Returns fixed tasks for a subset of the splits of the stage's only divided scan. */
+  StageLayout divideSplits(BitSet splitIndexes) {
+    return sizer.divideSplitsByWorker(
+        job.plan(),
+        run.dividedScanIds.getFirst(),
+        splitIndexes,
+        run.needsCacheAffinity,
+        job.workloadClass());
+  }
+
   /** Returns whether the stage is the middle level of a tree that merges small results. */
   private boolean isMergeLevel() {
     return run.reads.size() == 1
@@ -184,7 +195,7 @@ final class LayoutChooser {
                     sizer.getDriversPerTask()));
     if (run.copyInputs != null) {
       if (splitLayout.isEmpty()) {
-        return run.copyInputs.createLayout(job, workers);
+        return run.copyInputs.createLayout();
       }
       run.copyInputs.disableCopies();
     }
