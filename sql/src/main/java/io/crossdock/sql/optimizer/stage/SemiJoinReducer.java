@@ -1,8 +1,5 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.sql.optimizer.rule.ColumnPruner;
-import java.util.ArrayList;
-import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinKey;
@@ -15,13 +12,15 @@ import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.PlanNode.Window;
+import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.ColumnEstimate;
 import io.crossdock.sql.optimizer.cost.CostModel;
 import io.crossdock.sql.optimizer.cost.Estimate;
+import io.crossdock.sql.optimizer.rule.ColumnPruner;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,9 +49,7 @@ final class SemiJoinReducer {
   private final Supplier<ExchangeRead> buildStage;
   private boolean readsBuildStage;
 
-  /**
-   * {@code buildStage} returns a read of the build side's rows.
-   */
+  /** {@code buildStage} returns a read of the build side's rows. */
   SemiJoinReducer(
       CardinalityEstimator estimator,
       CostModel costModel,
@@ -153,15 +150,20 @@ final class SemiJoinReducer {
         || estimator.getRowCount(trial) > MAX_SELECTIVITY * rowCount) {
       return scan;
     }
-    PlanNode rows = canScanBuildAgain(rowCount) ? new PlanCopier(idAllocator).copyPlan(join.right()) : readBuildStage();
-    Map<Column, Column> copies = Plans.zipColumns(join.right().getOutputColumns(), rows.getOutputColumns());
+    PlanNode rows =
+        canScanBuildAgain(rowCount)
+            ? new PlanCopier(idAllocator).copyPlan(join.right())
+            : readBuildStage();
+    Map<Column, Column> copies =
+        Plans.zipColumns(join.right().getOutputColumns(), rows.getOutputColumns());
     List<JoinKey> copiedKeys =
         keys.stream()
             .map(key ->
                 new JoinKey(
                     key.left(), Objects.requireNonNull(copies.get(key.right())), key.matchesNull()))
             .toList();
-    PlanNode keyRows = Plans.selectColumns(rows, copiedKeys.stream().map(JoinKey::right).distinct().toList());
+    PlanNode keyRows =
+        Plans.selectColumns(rows, copiedKeys.stream().map(JoinKey::right).distinct().toList());
     return new Join(
         JoinType.SEMI,
         scan,
@@ -173,7 +175,9 @@ final class SemiJoinReducer {
         true);
   }
 
-  /** The keys must fit a broadcast whatever the filter keeps, because no restart corrects this join. */
+  /**
+   * The keys must fit a broadcast whatever the filter keeps, because no restart corrects this join.
+   */
   private boolean canScanBuildAgain(double probeRowCount) {
     PlanNode build = join.right();
     double scannedRowCount = estimator.countScannedRows(build);
@@ -182,7 +186,9 @@ final class SemiJoinReducer {
         && scannedRowCount <= Math.min(MAX_KEY_COUNT, probeRowCount / MIN_ROWS_PER_KEY)
         && costModel.fitsBroadcast(
             new CostModel.InputSize(
-                scannedRowCount, CardinalityEstimator.getRowBytes(join.keys().stream().map(JoinKey::right).toList())));
+                scannedRowCount,
+                CardinalityEstimator.getRowBytes(
+                    join.keys().stream().map(JoinKey::right).toList())));
   }
 
   private ExchangeRead readBuildStage() {

@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer.stage;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -56,6 +55,7 @@ import io.crossdock.sql.optimizer.stage.Fragment.Distribution;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -356,7 +356,9 @@ public final class StagePlanner {
       // The final step merges the same states.
       return applyNode(
           aggregate,
-          input.root() instanceof Aggregate step && step.step() == AggregateStep.INTERMEDIATE ? input.withRoot(step.input()) : input);
+          input.root() instanceof Aggregate step && step.step() == AggregateStep.INTERMEDIATE
+              ? input.withRoot(step.input())
+              : input);
     }
     List<Fragment> inputs =
         union.inputs().stream().map(input -> preferSingleTask(planNode(input))).toList();
@@ -392,8 +394,10 @@ public final class StagePlanner {
         && partial.step() == AggregateStep.PARTIAL
         && !prefersSingleFinalStep(finalStep)
         && join.keys().stream()
-            .allMatch(key -> finalStep.groupKeys().contains(key.left())
-                || (join.type() == JoinType.INNER && finalStep.groupKeys().contains(key.right())))) {
+            .allMatch(key ->
+                finalStep.groupKeys().contains(key.left())
+                    || (join.type() == JoinType.INNER
+                        && finalStep.groupKeys().contains(key.right())))) {
       groupedJoinKeys.add(join.keys());
     }
   }
@@ -468,14 +472,14 @@ public final class StagePlanner {
                 estimator.getByteCount(join.right())));
     SemiJoinReducer reducer =
         new SemiJoinReducer(
-                estimator,
-                costModel,
-                idAllocator,
-                join,
-                () ->
-                    (ExchangeRead)
-                        checkSize(buildStage.get(), join.right(), estimator.getSize(join.right()))
-                            .root());
+            estimator,
+            costModel,
+            idAllocator,
+            join,
+            () ->
+                (ExchangeRead)
+                    checkSize(buildStage.get(), join.right(), estimator.getSize(join.right()))
+                        .root());
     PlanNode reduced = reducer.reduceProbe();
     return reduced == join.left()
         ? distributeJoin(join, planNode(reduced), build)
