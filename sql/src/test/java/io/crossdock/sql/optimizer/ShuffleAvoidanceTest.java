@@ -34,6 +34,11 @@ final class ShuffleAvoidanceTest {
     }
 
     @Override
+    public boolean isDeclaredKey(TableScan scan, List<Column> keys) {
+      return false;
+    }
+
+    @Override
     public Coverage findCoverage(TableScan scan, List<Column> keys) {
       return new Coverage(new BucketedCopy(bucketCount, List.of(), null), 1, coveredShare, 0);
     }
@@ -203,6 +208,20 @@ final class ShuffleAvoidanceTest {
             historyFactor,
             List.of(new PartitionField(0, transform, transform == Transform.BUCKET ? 4 : 0)));
     assertThat(plan).startsWith(isShuffled ? "Stage 1" : "Stage 0");
+  }
+
+  @Test
+  void shufflesStatesBeforeAJoinAddsWideColumns() {
+    String plan =
+        FreightSchema.explainQuery(
+            "SELECT c.customer_id, name, sum(charge) FROM shipment_events JOIN customers c USING (customer_id) WHERE segment = 'food' GROUP BY 1, 2",
+            new FreightSchema(100, Map.of()),
+            createSettings(10, 10),
+            null);
+    assertThat(plan)
+        .containsPattern("Aggregate final .*\\s+HashJoin inner on")
+        .containsPattern("partitions by .*customer_id\\s+Aggregate partial by \\[customer_id]")
+        .containsPattern("Scan customers \\[customer_id] .*\\(all splits\\)");
   }
 
   @ParameterizedTest
