@@ -49,7 +49,8 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
           "-XX:-AlwaysPreTouch");
 
   /** The output of {@code scripts/create-class-archives.sh} for the current build. */
-  private static final @Nullable String CLASS_ARCHIVE_DIRECTORY = System.getenv("CROSSDOCK_TEST_CLASS_ARCHIVES");
+  private static final @Nullable String CLASS_ARCHIVE_DIRECTORY =
+      System.getenv("CROSSDOCK_TEST_CLASS_ARCHIVES");
 
   private final LocalCluster cluster;
   private final Thread cleanupHook = new Thread(this::removeCluster);
@@ -103,7 +104,9 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
   }
 
   private static List<String> listBuildOptions() {
-    return CLASS_ARCHIVE_DIRECTORY == null ? List.of() : List.of("--build=" + CLASS_ARCHIVE_DIRECTORY + "/build");
+    return CLASS_ARCHIVE_DIRECTORY == null
+        ? List.of()
+        : List.of("--build=" + CLASS_ARCHIVE_DIRECTORY + "/build");
   }
 
   /** Returns the commands {@code start}, {@code stop}, {@code start-node} and {@code status}. */
