@@ -74,11 +74,13 @@ run_test_classes() {
 }
 
 # Runs the classes of module $1, except the comma-separated classes $2, longest first. Surefire records their durations in the statistics
-# file; before the first run, the size of the source file is the estimate.
+# file; before the first run, the listed slow classes come first, and the others follow by the size of their source files.
 run_module_tests() {
   local module=$1 statistics_file=$1/.surefire-durations patterns
   if [[ ! -s $statistics_file ]]; then
-    list_test_files "$module" | xargs wc -c | sed -nE 's|^ *([0-9]+) .*/java/(.*)\.java$|1,\1,\2,all|p' | tr / . >"$statistics_file"
+    list_test_files "$module" | xargs wc -c | sed -nE 's|^ *([0-9]+) .*/java/(.*)\.java$|1,\1,\2,all|p' | tr / . |
+      awk -F , -v OFS=, 'NR == FNR { estimates[$0] = 1000000 - FNR; next } { name = $3; sub(/.*\./, "", name) } name in estimates { $2 = estimates[name] } 1' \
+        scripts/slow-test-classes.txt - >"$statistics_file"
   fi
   patterns=$(list_test_files "$module" | sed 's|.*/java/||' | paste -sd, -)
   run_test_classes "$module" "$module" "$patterns${2:+,!${2//,/,!}}" \
