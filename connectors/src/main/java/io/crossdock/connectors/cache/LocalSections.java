@@ -427,7 +427,7 @@ final class LocalSections {
   }
 
   private Stream<StoredSection> streamSectionsBelow(String prefix) {
-    return sectionsByLocation.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+    return BlobLocations.selectValuesBelow(sectionsByLocation, prefix).stream()
         .flatMap(Collection::stream);
   }
 

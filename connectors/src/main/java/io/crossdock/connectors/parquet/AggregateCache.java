@@ -71,14 +71,17 @@ final class AggregateCache {
 
   private record StatesKey(Variant variant, ScanMorsel morsel) implements FileCache.FileKey {
     @Override
-    public boolean dependsOnFiles(DeletedFiles files) {
-      return variant.isRemoved || files.coversPath(getLocation(morsel.split()));
+    public String getLocation() {
+      return AggregateCache.getLocation(morsel.split());
     }
   }
 
   private final FileCache cache;
   private final long maxVariantCount;
   private final SequencedMap<HashCode, Variant> variants = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Whether {@link #cache} can have states of a removed variant. */
+  private boolean hasOrphanedStates;
 
   AggregateCache(FileCache cache, long poolBytes) {
     this.cache = cache;
@@ -95,6 +98,7 @@ final class AggregateCache {
       Variant variant = variants.computeIfAbsent(digest, _ -> new Variant(fragment, jobId));
       if (variants.size() > maxVariantCount) {
         variants.pollFirstEntry().getValue().isRemoved = true;
+        hasOrphanedStates = true;
       }
       return variant;
     }
@@ -108,13 +112,14 @@ final class AggregateCache {
 
   void putStates(Variant variant, ScanMorsel morsel, States states, long sizeBytes) {
     STORED_COUNT.add(1);
-    cache.putValue(new StatesKey(variant, morsel), states, sizeBytes + KEY_BYTES);
+    StatesKey key = new StatesKey(variant, morsel);
+    cache.putValue(key, states, sizeBytes + KEY_BYTES);
+    if (variant.isRemoved) {
+      cache.removeValue(key);
+    }
   }
 
-  /**
-   * Removes the variants whose builds read one of {@code files}. Their states leave with the next
-   * {@link FileCache#evictFiles}.
-   */
+  /** Removes the variants whose builds read one of {@code files}, and their states. */
   synchronized void removeVariants(DeletedFiles files) {
     Set<Integer> hashCodes =
         files.locations().stream().map(String::hashCode).collect(Collectors.toSet());
@@ -123,6 +128,9 @@ final class AggregateCache {
           files.isIncomplete()
               || Arrays.stream(variant.buildHashCodes).anyMatch(hashCodes::contains);
     }
-    variants.values().removeIf(variant -> variant.isRemoved);
+    if (variants.values().removeIf(variant -> variant.isRemoved) || hasOrphanedStates) {
+      hasOrphanedStates = false;
+      cache.removeKeys(key -> key instanceof StatesKey states && states.variant().isRemoved);
+    }
   }
 }

@@ -6,7 +6,12 @@ import io.crossdock.storage.DeletedFiles;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
+import io.crossdock.storage.BlobLocations;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Aggregates and metadata save far more work per byte; the least recently used are evicted.
  */
 public final class FileCache {
-  /** The key of a value that is evicted when a file that it was computed from is deleted. */
+  /** The key of a value that is evicted when the file that it was computed from is deleted. */
   public interface FileKey {
-    boolean dependsOnFiles(DeletedFiles files);
+    String getLocation();
   }
 
   /** The key of a part of one file. */
@@ -35,8 +40,8 @@ public final class FileCache {
     Blob file();
 
     @Override
-    default boolean dependsOnFiles(DeletedFiles files) {
-      return files.coversPath(file().location());
+    default String getLocation() {
+      return file().location();
     }
   }
 
@@ -128,6 +133,10 @@ public final class FileCache {
   private final Ticker ticker;
   private final long capacityBytes;
   private final Map<Object, Entry> entries = new HashMap<>();
+
+  /** Streams delete files after every checkpoint, and a scan of all entries would stop readers. */
+  private final NavigableMap<String, Set<Entry>> entriesByLocation = new TreeMap<>();
+
   private final Tier columns = new Tier();
   private final Tier aggregates = new Tier();
   private final Tier metadata = new Tier();
@@ -228,6 +237,9 @@ public final class FileCache {
     evictBytes(missingBytes, tier != columns);
     if (reservation.tryResize(sizeBytes + entry.sizeBytes)) {
       entries.put(key, entry);
+      if (key instanceof FileKey fileKey) {
+        entriesByLocation.computeIfAbsent(fileKey.getLocation(), _ -> new HashSet<>()).add(entry);
+      }
       tier.addEntry(entry, tier == columns ? requestCounts[getCounterIndex(key)] : 0);
       sizeBytes += entry.sizeBytes;
     }
@@ -243,11 +255,26 @@ public final class FileCache {
 
   /** Removes the contents of deleted files, and what was computed from them. */
   synchronized void evictFiles(DeletedFiles files) {
-    for (Entry entry : List.copyOf(entries.values())) {
-      if (entry.key instanceof FileKey key && key.dependsOnFiles(files)) {
-        removeEntry(entry);
-      }
+    if (files.isIncomplete()) {
+      removeKeys(FileKey.class::isInstance);
     }
+    for (String location : files.locations()) {
+      Stream.concat(
+              Stream.ofNullable(entriesByLocation.get(location)),
+              BlobLocations.selectValuesBelow(entriesByLocation, location + "/").stream())
+          .flatMap(Set::stream)
+          .toList()
+          .forEach(this::removeEntry);
+    }
+    reservation.forceResize(sizeBytes);
+  }
+
+  /** Visits every entry. */
+  synchronized void removeKeys(Predicate<Object> isRemoved) {
+    entries.values().stream()
+        .filter(entry -> isRemoved.test(entry.key))
+        .toList()
+        .forEach(this::removeEntry);
     reservation.forceResize(sizeBytes);
   }
 
@@ -297,6 +324,11 @@ public final class FileCache {
 
   private void removeEntry(Entry entry) {
     entries.remove(entry.key);
+    if (entry.key instanceof FileKey key) {
+      entriesByLocation.computeIfPresent(
+          key.getLocation(),
+          (_, siblings) -> siblings.remove(entry) && siblings.isEmpty() ? null : siblings);
+    }
     entry.tier.removeEntry(entry);
     sizeBytes -= entry.sizeBytes;
   }

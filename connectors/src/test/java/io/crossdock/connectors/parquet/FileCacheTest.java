@@ -130,4 +130,14 @@ class FileCacheTest {
     assertThat(pool.getUsedBytes() / CHUNK_BYTES).isEqualTo(10);
     assertThat(scanChunks("live", 10)).isEqualTo(10);
   }
+
+  @Test
+  void evictsTheFilesOfADeletedDirectoryAndAllAfterAMissedDeletion() {
+    scanChunks("table/data/file", 10);
+    scanChunks("table-2/data/file", 5);
+    cache.evictFiles(new DeletedFiles(Set.of("table", "table/data/file"), false));
+    assertThat(pool.getUsedBytes() / CHUNK_BYTES).isEqualTo(5);
+    cache.evictFiles(new DeletedFiles(Set.of(), true));
+    assertThat(pool.getUsedBytes()).isZero();
+  }
 }
