@@ -14,7 +14,6 @@ import io.crossdock.storage.IoClass;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.IntVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
@@ -42,18 +41,17 @@ public final class BucketWriter implements Operator {
   private final BucketStore store;
   private final IoClass ioClass;
   private final MemoryReservation reservation;
-  private final int sortKeyIndex;
+  
   private final int runColumnIndex;
-  private final int expectedRowCount;
+  
   private final RunDictionary runDictionary = new RunDictionary();
   private final List<ChunkEncoder> encoders;
-  private final RowBuffer rows;
+  private final BucketRows rows;
   private final RowBuffer blockRows;
   private final ByteSink extents = new ByteSink();
   private final List<BucketIndex.Group> groups = new ArrayList<>();
 
-  /** Null until the input has ended and is sorted. */
-  private int @Nullable [] sortedRows;
+  private boolean isSorted;
 
   private int encodedExtentCount;
   private int encodedRowCount;
@@ -76,8 +74,7 @@ public final class BucketWriter implements Operator {
     this.maxMemoryBytes = maxMemoryBytes;
     this.store = store;
     ioClass = context.getIoClass();
-    sortKeyIndex =
-        RowPartitioner.canKeepPages(part.keys().stream().map(TableColumn::type).toList())
+    int sortKeyIndex = RowPartitioner.canKeepPages(part.keys().stream().map(TableColumn::type).toList())
             ? part.columns().indexOf(part.keys().getFirst())
             : -1;
     List<DataType> types = new ArrayList<>(part.columns().stream().map(TableColumn::type).toList());
@@ -86,9 +83,9 @@ public final class BucketWriter implements Operator {
       types.set(runColumnIndex, DataType.INTEGER);
     }
     encoders = types.stream().map(ChunkEncoder::new).toList();
-    rows = new RowBuffer(types);
     blockRows = new RowBuffer(types);
-    expectedRowCount = Math.clamp(part.rowCount() / part.bucketCount() * 9 / 8, 0, 1 << 22);
+    int expectedRowCount = Math.clamp(part.rowCount() / part.bucketCount() * 9 / 8, 0, 1 << 22);
+rows = new BucketRows(types, runColumnIndex, sortKeyIndex, expectedRowCount);
     reservation = context.createReservation();
   }
 
@@ -103,7 +100,7 @@ public final class BucketWriter implements Operator {
     if (runColumnIndex >= 0) {
       columns[runColumnIndex] = runDictionary.encodeRows(columns[runColumnIndex], batch.rowCount());
     }
-    rows.reserveRows(batch.rowCount(), expectedRowCount);
+    
     rows.appendBatch(RowBatch.of(batch.rowCount(), columns));
     updateReservation();
     if (rows.getRowCount() > maxRowCount || rows.getRetainedBytes() > maxMemoryBytes) {
@@ -131,10 +128,11 @@ public final class BucketWriter implements Operator {
   public @Nullable RowBatch pollOutput() {
     if (!hasAllInput || write != null) {
       return null;
-    } else if (sortedRows == null) {
-      sortedRows = sortRows();
+    } else if (!isSorted) {
+ isSorted = !rows.sortNextRun();
+ if (isSorted) { planGroups(); }
     } else if (encodedExtentCount < groups.size() * encoders.size()) {
-      encodeNextExtent(sortedRows);
+      encodeNextExtent();
       updateReservation();
     } else {
       write =
@@ -146,22 +144,15 @@ public final class BucketWriter implements Operator {
   }
 
   /** Each run gets its own groups, unless the bucket is small, so that a filter can skip it. */
-  private int[] sortRows() {
-    RowBatch batch = rows.getBatch();
-    RowSorter sorter = new RowSorter();
-    int[] order =
-        sorter.sortRows(
-            batch.rowCount(),
-            runColumnIndex < 0 ? null : ((IntVector) rows.getColumn(runColumnIndex)).getValues(),
-            sortKeyIndex < 0 ? null : rows.getColumn(sortKeyIndex));
+  private void planGroups() {
     int maxBlockRowCount =
         Math.clamp(
-            RowBatch.MAX_BYTES / Math.max(1, batch.getMaxRowBytes()), 1, RowBatch.MAX_ROW_COUNT);
-    for (int run = 0, start = 0, end = 0; start < batch.rowCount(); run++) {
-      end += sorter.getRunSize(run);
+            RowBatch.MAX_BYTES / Math.max(1, rows.getMaxRowBytes()), 1, RowBatch.MAX_ROW_COUNT);
+    for (int run = 0, start = 0, end = 0; start < rows.getRowCount(); run++) {
+      end += rows.getRunRowCount(run);
       List<Integer> blockSizes = new ArrayList<>();
       while (start < end
-          && (end == batch.rowCount() || batch.rowCount() >= RowBatch.MAX_ROW_COUNT / 2)) {
+          && (end == rows.getRowCount() || rows.getRowCount() >= RowBatch.MAX_ROW_COUNT / 2)) {
         int count = Math.ceilDiv(end - start, Math.ceilDiv(end - start, maxBlockRowCount));
         blockSizes.add(count);
         start += count;
@@ -170,10 +161,9 @@ public final class BucketWriter implements Operator {
         groups.add(new BucketIndex.Group(Ints.toArray(groupSizes), new ArrayList<>()));
       }
     }
-    return order;
   }
 
-  private void encodeNextExtent(int[] order) {
+  private void encodeNextExtent() {
     int column = encodedExtentCount / groups.size();
     BucketIndex.Group group = groups.get(encodedExtentCount++ % groups.size());
     int blockCount = group.rowCounts().length;
@@ -183,8 +173,7 @@ public final class BucketWriter implements Operator {
     long[] maxima = new long[blockCount];
     FlatVector values = blockRows.getColumn(column);
     for (int block = 0; block < blockCount; block++) {
-      values.clear();
-      values.appendRows(rows.getColumn(column), order, encodedRowCount, group.rowCounts()[block]);
+      rows.readColumn(column, encodedRowCount, group.rowCounts()[block], values);
       encodedRowCount = (encodedRowCount + group.rowCounts()[block]) % rows.getRowCount();
       ChunkEncoder.Bounds bounds = encoders.get(column).encodeChunk(values, extents);
       chunkEnds[block] = extents.getSize() - offset;

@@ -1,68 +1,51 @@
 package io.crossdock.connectors.bucket;
 
+import java.util.Arrays;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.parquet.write.BitPacker;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.vector.FlatVector;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-
 /**
- * Orders the rows of one bucket by their run and an integer key, with a radix sort. The lowest bits
- * of a key with a wide range are ignored, because no reader depends on the order. Not thread-safe.
+ * Orders rows by an integer key, with a radix sort. The lowest bits of a key with a wide range are
+ * ignored, because no reader depends on the order. Not thread-safe.
  */
 final class RowSorter {
   static final int BYTES_PER_ROW = 2 * Long.BYTES + Integer.BYTES;
 
-  private static final int RUN_BITS = BitPacker.getBitWidth(CopyPart.MAX_RUN_COUNT - 1);
-  private static final int DIGIT_BITS = 11;
-  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+  private static final int MAX_DIGIT_BITS = 12;
 
-  private final int[] starts = new int[DIGIT_MASK + 2];
-  private final int[] runSizes = new int[CopyPart.MAX_RUN_COUNT];
+  private final int[] starts = new int[(1 << MAX_DIGIT_BITS) + 1];
 
-  /** Each has the run, the key and the row, from the highest bits to the lowest. */
+  /** Each has the key and then the row, from the highest bits to the lowest. */
   private long[] entries = new long[0];
 
   private long[] scratch = new long[0];
-  private int[] rows = new int[0];
 
-  /** Returns the row indexes in order, valid until the next call. */
-  int[] sortRows(int rowCount, int @Nullable [] runIndexes, @Nullable FlatVector key) {
-    if (rows.length < rowCount) {
-      rows = new int[rowCount];
-      entries = new long[rows.length];
-      scratch = new long[rows.length];
+  /** Returns the row indexes in order. */
+  int[] sortRows(FlatVector key) {
+    int rowCount = key.getSize();
+    if (entries.length < rowCount) {
+      entries = new long[rowCount];
+      scratch = new long[rowCount];
     }
     int rowBits = BitPacker.getBitWidth(rowCount);
-    int keyBits = initializeEntries(rowCount, rowBits, key);
-    Arrays.fill(runSizes, 0);
-    runSizes[0] = runIndexes == null ? rowCount : 0;
-    for (int row = 0; runIndexes != null && row < rowCount; row++) {
-      int run = Math.min(runIndexes[row], CopyPart.MAX_RUN_COUNT - 1);
-      runSizes[run]++;
-      entries[row] |= (long) run << (rowBits + keyBits);
+    int keyBits = rowCount == 0 ? 0 : initializeEntries(key, rowBits);
+    for (int bit = 0, passCount = Math.ceilDiv(keyBits, MAX_DIGIT_BITS); passCount > 0; passCount--) {
+      int digitBits = (keyBits - bit) / passCount;
+      sortByDigit(rowCount, rowBits + bit, (1 << digitBits) - 1);
+      bit += digitBits;
     }
-    for (int bit = 0; bit < keyBits + (runIndexes == null ? 0 : RUN_BITS); bit += DIGIT_BITS) {
-      sortByDigit(rowCount, rowBits + bit);
-    }
+    int[] rows = new int[rowCount];
+    long[] sorted = entries;
+    long rowMask = (1L << rowBits) - 1;
     for (int i = 0; i < rowCount; i++) {
-      rows[i] = (int) (entries[i] & ((1L << rowBits) - 1));
+      rows[i] = (int) (sorted[i] & rowMask);
     }
     return rows;
   }
 
-  /** Returns the row count of a run in the last result of {@link #sortRows}. */
-  int getRunSize(int run) {
-    return runSizes[run];
-  }
-
   /** Returns the bit width of the keys in the entries. */
-  private int initializeEntries(int rowCount, int rowBits, @Nullable FlatVector key) {
-    if (key == null || rowCount == 0) {
-      Arrays.setAll(entries, row -> row);
-      return 0;
-    }
+  private int initializeEntries(FlatVector key, int rowBits) {
+    int rowCount = key.getSize();
     long[] keys = IntegerColumns.readValues(key, rowCount, scratch);
     long min = keys[0];
     long max = min;
@@ -71,25 +54,27 @@ final class RowSorter {
       max = Math.max(max, keys[row]);
     }
     int bitWidth = BitPacker.getBitWidth(max - min);
-    int shift = Math.max(0, bitWidth - (Long.SIZE - RUN_BITS - rowBits));
+    int shift = Math.max(0, bitWidth - (Long.SIZE - rowBits));
+    long[] output = entries;
     for (int row = 0; row < rowCount; row++) {
-      entries[row] = (((keys[row] - min) >>> shift) << rowBits) | row;
+      output[row] = (((keys[row] - min) >>> shift) << rowBits) | row;
     }
     return bitWidth - shift;
   }
 
-  private void sortByDigit(int rowCount, int shift) {
+  private void sortByDigit(int rowCount, int shift, int mask) {
     long[] input = entries;
     long[] output = scratch;
-    Arrays.fill(starts, 0);
+    int[] offsets = starts;
+    Arrays.fill(offsets, 0, mask + 2, 0);
     for (int i = 0; i < rowCount; i++) {
-      starts[((int) (input[i] >>> shift) & DIGIT_MASK) + 1]++;
+      offsets[((int) (input[i] >>> shift) & mask) + 1]++;
     }
-    for (int digit = 1; digit <= DIGIT_MASK; digit++) {
-      starts[digit] += starts[digit - 1];
+    for (int digit = 1; digit <= mask; digit++) {
+      offsets[digit] += offsets[digit - 1];
     }
     for (int i = 0; i < rowCount; i++) {
-      output[starts[(int) (input[i] >>> shift) & DIGIT_MASK]++] = input[i];
+      output[offsets[(int) (input[i] >>> shift) & mask]++] = input[i];
     }
     entries = output;
     scratch = input;
