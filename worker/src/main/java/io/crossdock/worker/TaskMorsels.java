@@ -68,7 +68,8 @@ final class TaskMorsels {
       DeployedStage stage,
       StartStage message,
       TaskAssignment assignment,
-      int maxDriverCount) {
+      int maxDriverCount,
+      Runnable claimSender) {
     PlanNode root = stage.root;
     ShardGrant grant = assignment.firstGrant();
     PlanNode.TableScan dividedScan =
@@ -78,13 +79,13 @@ final class TaskMorsels {
                 .filter(scan -> !scan.isReplicated())
                 .findAny()
                 .orElse(null);
-    Runnable claimSender = () -> stage.sendClaim(assignment.attempt());
+
     claimedSplits =
         grant == null || dividedScan == null
             ? null
             : new ClaimedMorsels<>(
                 grant,
-                next -> connectors.listMorsels(dividedScan.source(), listSplits(stage, next)),
+                next -> connectors.listMorsels(dividedScan, listSplits(stage, next)),
                 TaskMorsels::getWeight,
                 maxDriverCount,
                 claimSender);
@@ -104,7 +105,7 @@ final class TaskMorsels {
       for (PlanNode.TableScan scan : root.findNodes(PlanNode.TableScan.class)) {
         List<Split> splits = assignment.splits().get(scan.scanId());
         if (splits != null && !scan.isReplicated()) {
-          morselsByScanId.put(scan.scanId(), connectors.listMorsels(scan.source(), splits));
+          morselsByScanId.put(scan.scanId(), connectors.listMorsels(scan, splits));
         }
       }
     }

@@ -6,7 +6,6 @@ import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
-import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TableScan;
@@ -86,7 +85,7 @@ final class CopyPlanner {
             .toList();
     return scannedKeys.stream()
         .map(List::of)
-        .filter(this::hasFewRowsPerValue)
+        .filter(key -> isBucketKey(input, key))
         .findFirst()
         .orElse(scannedKeys);
   }
@@ -142,11 +141,23 @@ final class CopyPlanner {
             uncoveredFraction);
     // Above a bare read, a later exchange would read the stage itself, which lacks the copy's rows.
     return reader.withRoot(
-        replaceScan(input.root(), scan, Project.ofColumns(reader.root(), scan.outputs())));
+        Plans.replaceNode(input.root(), scan, Project.ofColumns(reader.root(), scan.outputs())));
+  }
+
+  /** Returns whether buckets by {@code keys} would have about equal shares of {@code input}. */
+  boolean isBucketKey(Fragment input, List<Column> keys) {
+    if (hasFewRowsPerValue(keys)) {
+      return true;
+    }
+    TableScan scan = findReplaceableScan(input);
+    return advisor != null
+        && scan != null
+        && scan.outputs().containsAll(keys)
+        && advisor.isDeclaredKey(scan, keys);
   }
 
   /** Assumes that the columns are independent. The build fails if a bucket turns out large. */
-  boolean hasFewRowsPerValue(List<Column> keys) {
+  private boolean hasFewRowsPerValue(List<Column> keys) {
     List<ColumnEstimate> estimates =
         keys.stream().map(estimator::findTableEstimate).filter(Objects::nonNull).toList();
     double valueCount =
@@ -163,7 +174,7 @@ final class CopyPlanner {
     if (advisor == null
         || scan == null
         || !scan.outputs().containsAll(keys)
-        || !hasFewRowsPerValue(keys)
+        || !isBucketKey(input, keys)
         || !costModel.prefersCopy(0, shuffledRows)) {
       return null;
     }
@@ -197,11 +208,5 @@ final class CopyPlanner {
             && input.root().findNodes(Join.class).stream()
                 .noneMatch(join -> join.type() == JoinType.SEMI);
     return isReplaceable ? scans.getFirst() : null;
-  }
-
-  private static PlanNode replaceScan(PlanNode node, TableScan scan, PlanNode replacement) {
-    return node == scan
-        ? replacement
-        : Plans.mapChangedInputs(node, input -> replaceScan(input, scan, replacement));
   }
 }
