@@ -1,5 +1,7 @@
 package io.crossdock.vector;
 
+
+
 import io.crossdock.vector.memory.HeapGuard;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -12,6 +14,7 @@ public final class BytesVector extends VariableWidthVector {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int SHORT_VALUE_BYTES = 32;
+
   private static final int MAX_CACHED_BYTES = 32 << 10;
 
   private byte[] ownedData = new byte[0];
@@ -208,18 +211,17 @@ public final class BytesVector extends VariableWidthVector {
     BytesVector input = (BytesVector) source;
     long byteCount = input.sumLengths(offset, count);
     int position = allocateData(byteCount);
-    if (count > 1 && input.isContiguous(offset, count)) {
+    System.arraycopy(input.lengths, offset, lengths, targetRow, count);
+if (count > 1 && input.isContiguous(offset, count)) {
       int shift = position - input.starts[offset];
       System.arraycopy(input.data, input.starts[offset], data, position, (int) byteCount);
-      System.arraycopy(input.lengths, offset, lengths, targetRow, count);
       for (int i = 0; i < count; i++) {
         starts[targetRow + i] = input.starts[offset + i] + shift;
       }
       return;
     }
-    for (int i = 0; i < count; i++) {
-      position = copyValue(input, offset + i, targetRow + i, position);
-    }
+    System.arraycopy(input.starts, offset, starts, targetRow, count);
+copyData(input.data, targetRow, count, position);
   }
 
   /** Returns true if each value of a range starts where the previous one ends. */
@@ -234,14 +236,52 @@ public final class BytesVector extends VariableWidthVector {
   @Override
   void copyRows(FlatVector source, int[] rows, int offset, int count, int targetRow) {
     BytesVector input = (BytesVector) source;
-    long byteCount = 0;
+    // Short loops overlap their cache misses, and leave only sequential reads to the copy.
+    gatherInts(input.starts, rows, offset, count, starts, targetRow);
+    gatherInts(input.lengths, rows, offset, count, lengths, targetRow);
+    prefetchData(input.data, targetRow, count);
+    int position = allocateData(sumLengths(targetRow, count));
+    copyData(input.data, targetRow, count, position);
+  }
+
+  private static void gatherInts(int[] input, int[] rows, int offset, int count, int[] output, int outputOffset) {
     for (int i = 0; i < count; i++) {
-      byteCount += input.lengths[rows[offset + i]];
+      output[outputOffset + i] = input[rows[offset + i]];
     }
-    input.prefetchValues(rows, offset, count);
-    int position = allocateData(byteCount);
-    for (int i = 0; i < count; i++) {
-      position = copyValue(input, rows[offset + i], targetRow + i, position);
+  }
+
+  private void prefetchData(byte[] source, int firstRow, int count) {
+    if (source.length <= MAX_CACHED_BYTES) {
+      return;
+    }
+    int[] sourceStarts = starts;
+    int bits = 0;
+    for (int row = firstRow; row < firstRow + count; row++) {
+      bits += source[Math.min(sourceStarts[row], source.length - 1)];
+    }
+    if (bits == Integer.MIN_VALUE) {
+      prefetchSink = bits;
+    }
+  }
+
+  /** Copies rows whose ranges refer to {@code source} to the end of the data, at {@code position}. */
+  private void copyData(byte[] source, int firstRow, int count, int position) {
+    byte[] output = data;
+    int[] rowStarts = starts;
+    int[] rowLengths = lengths;
+    for (int row = firstRow; row < firstRow + count; row++) {
+      int start = rowStarts[row];
+      int length = rowLengths[row];
+      if (length <= SHORT_VALUE_BYTES && start <= source.length - SHORT_VALUE_BYTES) {
+        LONGS.set(output, position, (long) LONGS.get(source, start));
+LONGS.set(output, position + Long.BYTES, (long) LONGS.get(source, start + Long.BYTES));
+LONGS.set(output, position + 2 * Long.BYTES, (long) LONGS.get(source, start + 2 * Long.BYTES));
+LONGS.set(output, position + 3 * Long.BYTES, (long) LONGS.get(source, start + 3 * Long.BYTES));
+      } else if (length > 0) {
+        System.arraycopy(source, start, output, position, length);
+      }
+      rowStarts[row] = position;
+      position += length;
     }
   }
 
@@ -265,25 +305,7 @@ public final class BytesVector extends VariableWidthVector {
     }
   }
 
-  /**
-   * Copies one value to {@code position}, which is the end of the data, and returns the new end.
-   */
-  private int copyValue(BytesVector input, int inputRow, int targetRow, int position) {
-    byte[] source = input.data;
-    int start = input.starts[inputRow];
-    int length = input.lengths[inputRow];
-    if (length <= SHORT_VALUE_BYTES && start <= source.length - SHORT_VALUE_BYTES) {
-      LONGS.set(data, position, (long) LONGS.get(source, start));
-      LONGS.set(data, position + Long.BYTES, (long) LONGS.get(source, start + Long.BYTES));
-      LONGS.set(data, position + 2 * Long.BYTES, (long) LONGS.get(source, start + 2 * Long.BYTES));
-      LONGS.set(data, position + 3 * Long.BYTES, (long) LONGS.get(source, start + 3 * Long.BYTES));
-    } else if (length > 0) {
-      System.arraycopy(source, start, data, position, length);
-    }
-    starts[targetRow] = position;
-    lengths[targetRow] = length;
-    return position + length;
-  }
+  
 
   @Override
   long getValueBytes() {

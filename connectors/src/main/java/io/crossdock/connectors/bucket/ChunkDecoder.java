@@ -1,7 +1,7 @@
 package io.crossdock.connectors.bucket;
 
 import io.crossdock.parquet.format.LittleEndian;
-import io.crossdock.parquet.read.BitUnpacker;
+import io.crossdock.vector.encoding.BitUnpacker;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;

@@ -5,7 +5,7 @@ import io.crossdock.connectors.parquet.CachedColumn.DictionaryBlock;
 import io.crossdock.connectors.parquet.CachedColumn.ExchangeBlock;
 import io.crossdock.connectors.parquet.CachedColumn.PackedBlock;
 import io.crossdock.connectors.parquet.CachedColumn.SparseBlock;
-import io.crossdock.parquet.read.BitUnpacker;
+import io.crossdock.vector.encoding.BitUnpacker;
 import io.crossdock.parquet.read.ColumnReader;
 import io.crossdock.parquet.read.SparseRows;
 import io.crossdock.vector.ColumnVector;

@@ -1,5 +1,7 @@
 package io.crossdock.parquet.read;
 
+import io.crossdock.vector.encoding.DeltaUnpacker;
+import io.crossdock.vector.encoding.BitUnpacker;
 import io.crossdock.parquet.format.ParquetFormatException;
 
 /** Decodes DELTA_BINARY_PACKED. The input is left after the last miniblock that holds a value. */

@@ -1,5 +1,6 @@
 package io.crossdock.parquet.read;
 
+import io.crossdock.vector.encoding.BitUnpacker;
 import io.crossdock.parquet.format.ParquetFormatException;
 import java.util.Arrays;
 

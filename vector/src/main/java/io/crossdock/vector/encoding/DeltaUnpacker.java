@@ -1,9 +1,9 @@
-package io.crossdock.parquet.read;
+package io.crossdock.vector.encoding;
 
-import static io.crossdock.parquet.read.BitUnpacker.BYTES;
-import static io.crossdock.parquet.read.BitUnpacker.INTS;
-import static io.crossdock.parquet.read.BitUnpacker.INT_LANE_COUNT;
-import static io.crossdock.parquet.read.BitUnpacker.LONGS;
+import static io.crossdock.vector.encoding.BitUnpacker.BYTES;
+import static io.crossdock.vector.encoding.BitUnpacker.INTS;
+import static io.crossdock.vector.encoding.BitUnpacker.INT_LANE_COUNT;
+import static io.crossdock.vector.encoding.BitUnpacker.LONGS;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
@@ -20,7 +20,7 @@ import jdk.incubator.vector.VectorOperators;
  * happen in registers. The kernels repeat their steps, because the JIT boxes a vector that crosses
  * a call.
  */
-final class DeltaUnpacker {
+public final class DeltaUnpacker {
   /** The sum of one vector of such values fits an unsigned 32-bit lane. */
   private static final int MAX_NARROW_BIT_WIDTH = Integer.SIZE - 4;
 
@@ -51,7 +51,7 @@ final class DeltaUnpacker {
    * Unpacks {@code count} deltas of at most 32 bits, adds {@code base} to each, and sums them from
    * {@code initialSum}. Returns the last sum.
    */
-  static int sumInts(
+  public static int sumInts(
       byte[] input,
       int offset,
       int bitWidth,
@@ -75,7 +75,7 @@ final class DeltaUnpacker {
   }
 
   /** Like {@link #sumInts}, for deltas of at most 64 bits. */
-  static long sumLongs(
+  public static long sumLongs(
       byte[] input,
       int offset,
       int bitWidth,

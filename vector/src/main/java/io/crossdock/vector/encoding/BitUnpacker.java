@@ -1,9 +1,9 @@
-package io.crossdock.parquet.read;
+package io.crossdock.vector.encoding;
 
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
-import io.crossdock.parquet.format.LittleEndian;
+
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -12,7 +12,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Unpacks values that are stored least significant bit first, and adds {@code base} to each. The
- * input array must have {@link LittleEndian#PADDING_BYTES} after the values.
+ * input array must have {@link ByteSink#PADDING_BYTES} after the values.
  */
 public final class BitUnpacker {
   /** A value of up to this width lies within eight bytes at every bit offset. */
@@ -187,6 +187,6 @@ public final class BitUnpacker {
 
   /** Returns at least {@link #MAX_SINGLE_LOAD_BIT_WIDTH} bits from {@code bit} on. */
   public static long loadBits(byte[] input, int offset, long bit) {
-    return LittleEndian.getLong(input, offset + (int) (bit >>> 3)) >>> (bit & 7);
+    return (long) ByteSink.LONGS.get(input, offset + (int) (bit >>> 3)) >>> (bit & 7);
   }
 }

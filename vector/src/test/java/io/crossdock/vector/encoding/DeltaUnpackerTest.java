@@ -1,4 +1,4 @@
-package io.crossdock.parquet.read;
+package io.crossdock.vector.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
