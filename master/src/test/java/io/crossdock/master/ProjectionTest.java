@@ -5,6 +5,7 @@ import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.storage.LocalFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -101,6 +102,35 @@ final class ProjectionTest extends DerivedDataFixture {
     });
     assertThat(scansNoRow()).isTrue();
     assertThat(readCounter(BUILT_ROW_COUNTER)).isEqualTo(builtRowCount);
+  }
+
+  /** The table is large enough for the workers to claim the splits of the build's scan. */
+  @Test
+  void bucketsWithoutReplicaAreBuiltAgain() throws IOException {
+    runSql(reference, "CREATE TABLE readings (id bigint, level integer)");
+    for (int file = 0; file < 4; file++) {
+      runSql(
+          reference,
+          "INSERT INTO readings SELECT i * 7919::bigint %% 1000003, %d FROM generate_series(1, 300000) t(i)"
+              .formatted(file));
+    }
+    runSql(reference, "ALTER TABLE readings SET (bucketed_by = 'id')");
+    String query =
+        "SELECT count(*), sum(total * id) FROM (SELECT id, sum(level) AS total FROM readings GROUP BY id) t";
+    waitUntil(this::hasReplicaOfEachBucket);
+    long builtRowCount = readCounter(BUILT_ROW_COUNTER);
+    for (String name : List.of("worker-1", "worker-2")) {
+      cluster.stopWorker(name);
+      LocalFiles.deleteRecursively(directory.resolve(name, "cache"));
+    }
+    cluster.startWorker("worker-1");
+    cluster.startWorker("worker-2");
+    waitUntil(() -> {
+      compareResults(query);
+      return hasReplicaOfEachBucket();
+    });
+    assertThat(readCounter(BUILT_ROW_COUNTER)).isGreaterThan(builtRowCount);
+    assertThat(compareAndCount(query, BUCKET_COUNTER)).isPositive();
   }
 
   @Test

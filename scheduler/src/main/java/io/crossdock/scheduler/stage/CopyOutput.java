@@ -51,7 +51,7 @@ final class CopyOutput {
     splits = plan.getSplits(run.dividedScanIds.getFirst());
     BucketedCopy copy = requireNonNull(run.stage.copy());
     BucketedCopy.Build build = copy.build();
-    Map<Long, FileId> scannedIds = identifyFiles(splits);
+    Map<Long, FileId> scannedIds = identifyAdoptedFiles(splits);
     parts =
         build != null
             ? List.of(
@@ -69,12 +69,14 @@ final class CopyOutput {
                 .toList();
   }
 
-  /** Returns the ids of the files of {@code splits} by the hashes of their paths. */
-  private static Map<Long, FileId> identifyFiles(List<Split> splits) {
+  /** Returns the ids of the files that can be overwritten, by the hashes of their paths. */
+  private static Map<Long, FileId> identifyAdoptedFiles(List<Split> splits) {
     Map<String, FileId> idsByPath = new HashMap<>();
     for (Split split : splits) {
       FileSplit file = ((Split.File) split).file();
-      idsByPath.computeIfAbsent(file.path(), _ -> FileIds.computeId(file));
+      if (file.contentVersion() != 0) {
+        idsByPath.computeIfAbsent(file.path(), _ -> FileIds.computeId(file));
+      }
     }
     return Maps.uniqueIndex(idsByPath.values(), FileId::pathHash);
   }
@@ -92,11 +94,16 @@ final class CopyOutput {
   IntStream listSkippedTasks() {
     return parts.stream()
         .filter(part -> part.shuffledBuckets.isEmpty())
-        .flatMapToInt(part -> IntStream.range(part.firstTask, part.endTask));
+        .flatMapToInt(part -> IntStream.range(part.firstTask, Math.min(part.endTask, run.tasks.size())));
   }
 
   /** Divides the tasks of {@code layout}, so that each scans the files of at most one part. */
   StageLayout separateParts(StageLayout layout) {
+    if (run.isScanOfBuild()) {
+      // It scans only the files of its part, and claims add tasks later.
+      parts.getFirst().endTask = Integer.MAX_VALUE;
+      return layout;
+    }
     Map<Long, Integer> partIndexesByPathHash = new HashMap<>();
     for (int index = 0; index < parts.size(); index++) {
       for (FileId file : parts.get(index).held.part().files()) {

@@ -91,7 +91,7 @@ final class Hedging {
     boolean hasMovedOutput = false;
     for (Task task : stage.tasks) {
       if (task.attempts.size() == 1 && task.findAttemptOn(worker) != null) {
-        taskCount += stage.markStalled(task) ? 1 : 0;
+        taskCount += stage.allowsSpeculation() && stage.markStalled(task) ? 1 : 0;
       } else if (hasReaders
           && task.hasStoredOutput()
           && (canRerun || task.holders.size() > 1)

@@ -69,6 +69,7 @@ final class LateTasks {
             < (run.claims == null ? FIXED_LATE_FACTOR : CLAIMED_LATE_FACTOR) * (double) quorumNanos
                 + MIN_DELAY_NANOS
         || job.workloadClass() != WorkloadClass.INTERACTIVE
+        || !run.allowsSpeculation()
         || budgets.getStarvationFactor() > 1
         || !TaskDivider.allowsNewTasks(job, run)) {
       return false;

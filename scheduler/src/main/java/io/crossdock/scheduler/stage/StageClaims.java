@@ -93,7 +93,7 @@ final class StageClaims {
     if (job.durability() != null
         || run.isRoot()
         || run.stage.ranges() != null
-        || run.stage.copy() != null
+        || (run.stage.copy() != null && !run.isScanOfBuild())
         || run.dividedScanIds.size() != 1) {
       return false;
     }

@@ -2,7 +2,6 @@ package io.crossdock.scheduler.stage;
 
 import com.google.common.collect.Iterables;
 import io.crossdock.exchange.Replication;
-import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.CommitList;
@@ -236,8 +235,7 @@ final class StageDeployment {
       return Replication.AWAITED;
     }
     // The buckets of a build are replicated, and nothing but a scan precedes them.
-    BucketedCopy copy = run.stage.copy();
-    return copy != null && copy.build() != null ? Replication.NONE : Replication.BACKGROUND;
+    return run.isScanOfBuild() ? Replication.NONE : Replication.BACKGROUND;
   }
 
   /**

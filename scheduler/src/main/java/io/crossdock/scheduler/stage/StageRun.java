@@ -3,6 +3,7 @@ package io.crossdock.scheduler.stage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.BucketedCopy;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crossdock.exchange.Replication;
@@ -416,6 +417,20 @@ final class StageRun {
 
   boolean hasOutputs() {
     return outputCount > 0;
+  }
+
+  /** Returns whether the stage's rows become the buckets of a projection. */
+  boolean isScanOfBuild() {
+    BucketedCopy copy = stage.copy();
+    return copy != null && copy.build() != null;
+  }
+
+  /**
+   * Returns whether two attempts may process the same rows at once. Those of a build would mix two
+   * orders of the rows in one stored bucket, which then fails its checksums on both replicas.
+   */
+  boolean allowsSpeculation() {
+    return inputs.stream().noneMatch(StageRun::isScanOfBuild);
   }
 
   /** Considers only the committed tasks. The rows of a copy are in no output. */
