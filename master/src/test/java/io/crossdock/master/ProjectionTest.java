@@ -127,10 +127,9 @@ final class ProjectionTest extends DerivedDataFixture {
     cluster.startWorker("worker-2");
     waitUntil(() -> {
       compareResults(query);
-      return hasReplicaOfEachBucket();
+      return readCounter(BUILT_ROW_COUNTER) > builtRowCount && hasReplicaOfEachBucket();
     });
-    assertThat(readCounter(BUILT_ROW_COUNTER)).isGreaterThan(builtRowCount);
-    assertThat(compareAndCount(query, BUCKET_COUNTER)).isPositive();
+    compareUntilUsed(query, BUCKET_COUNTER);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.crossdock.connectors.cache;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import io.crossdock.connectors.cache.CacheMessage.ListSections;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.connectors.cache.CacheMessage.SectionList;
@@ -45,6 +47,9 @@ final class ShardReconciler implements AutoCloseable {
   /** A repair finds what this worker has missed or lost: lists of changes can be dropped. */
   private static final Duration REPAIR_INTERVAL = Duration.ofMinutes(5);
 
+  /** For shards whose other replica was not live or has failed, as when all workers start. */
+  private static final Duration REPAIR_RETRY_DELAY = Duration.ofSeconds(5);
+
   /** Stages that were laid out with an earlier map still read a shard that has moved. */
   private static final Duration RELEASE_DELAY = Duration.ofSeconds(60);
 
@@ -86,12 +91,14 @@ final class ShardReconciler implements AutoCloseable {
           1, Comparator.comparing(Job::reason).thenComparingLong(Job::sequenceNumber));
   private final AtomicLong jobCount = new AtomicLong();
   private final AtomicInteger queuedSectionCount = new AtomicInteger();
+  private final Set<Integer> unrepairedShards = ConcurrentHashMap.newKeySet();
   private final Semaphore wakeups = new Semaphore(0);
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean isClosed;
   private Fills fills = new Fills(1);
   private long membersChangeNanos = System.nanoTime();
   private long repairNanos = System.nanoTime();
+  private long repairRetryNanos = System.nanoTime();
   private long expiryNanos = System.nanoTime();
 
   ShardReconciler(
@@ -160,12 +167,36 @@ final class ShardReconciler implements AutoCloseable {
       expiryNanos = nowNanos;
       disk.expireSections(RELEASE_DELAY);
     }
-    if (nowNanos - repairNanos >= 0 && members.isInMap() && jobs.isEmpty()) {
-      repairNanos = nowNanos + REPAIR_INTERVAL.toNanos();
-      groupShards(members, members.map.findStoredShards(members.localName).streamShards())
-          .forEach((shards, sources) ->
-              addJob(Reason.REPAIR, () -> tryCopyShards(shards, sources, Reason.REPAIR)));
+    if (members.isInMap() && jobs.isEmpty()) {
+      startRepairs(members, nowNanos);
     }
+  }
+
+  private void startRepairs(CacheMembers members, long nowNanos) {
+    boolean isFullRepair = nowNanos - repairNanos >= 0;
+    if (isFullRepair) {
+      repairNanos = nowNanos + REPAIR_INTERVAL.toNanos();
+    } else if (nowNanos - repairRetryNanos < 0 || unrepairedShards.isEmpty()) {
+      return;
+    }
+    repairRetryNanos = nowNanos + REPAIR_RETRY_DELAY.toNanos();
+    Set<Integer> retriedShards = Set.copyOf(unrepairedShards);
+    unrepairedShards.removeAll(retriedShards);
+    groupShards(
+            members,
+            members
+                .map
+                .findStoredShards(members.localName)
+                .streamShards()
+                .filter(shard -> isFullRepair || retriedShards.contains(shard)))
+        .forEach((shards, sources) ->
+            addJob(
+                Reason.REPAIR,
+                () -> {
+                  if (sources.isEmpty() || !tryCopyShards(shards, sources, Reason.REPAIR)) {
+                    shards.streamShards().forEach(unrepairedShards::add);
+                  }
+                }));
   }
 
   private synchronized void startFills(CacheMembers members) {

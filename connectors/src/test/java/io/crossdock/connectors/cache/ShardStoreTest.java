@@ -510,6 +510,21 @@ class ShardStoreTest {
   }
 
   @Test
+  void repairsObjectFromReplicaThatStartsLater() throws Exception {
+    cluster.startNodes(2);
+    cluster.stopNode(nodes.getFirst());
+    Section object = Section.ofObject(Blob.DERIVED_PREFIX + "part/5", 10_000, 4);
+    nodes.getFirst().store().storeObject(object, new byte[10_000], IoClass.BATCH).join();
+    cluster.close();
+
+    ShardStore store = cluster.startNode("worker-0").store();
+    // The first repair finds no live source.
+    Thread.sleep(200);
+    cluster.startNode("worker-1");
+    waitUntil(() -> store.listObjects().contains(object));
+  }
+
+  @Test
   void yieldsSpaceOnAFullDiskAndGrowsAgain() throws IOException {
     cluster.startNodes(1);
     ShardStore store = nodes.getFirst().store();
