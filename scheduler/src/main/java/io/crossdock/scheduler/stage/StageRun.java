@@ -353,7 +353,7 @@ final class StageRun {
     for (StageLayout.TaskInput input : layout.tasks()) {
       tasks.add(new Task(tasks.size(), input));
     }
-    if (copyOutput != null) {
+    if (copyOutput != null && !isScanOfBuild()) {
       copyOutput.listSkippedTasks().mapToObj(tasks::get).forEach(this::commitWithoutRows);
     } else if (isOutputEmpty) {
       tasks.forEach(this::commitWithoutRows);
@@ -376,6 +376,11 @@ final class StageRun {
     tasks.add(new Task(tasks.size(), new StageLayout.TaskInput(List.of(), 0, 0, null, null)));
     tasks.getLast().isParked = true;
     return tasks.getLast();
+  }
+
+  void addPendingTask(StageLayout.TaskInput input) {
+    tasks.add(new Task(tasks.size(), input));
+    pending.addTask(tasks.getLast());
   }
 
   void unparkTask(Task task) {
