@@ -1,7 +1,5 @@
 package io.crossdock.connectors.cache;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import io.crossdock.connectors.cache.CacheMessage.ListSections;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.connectors.cache.CacheMessage.SectionList;
@@ -19,9 +17,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;

@@ -582,7 +582,9 @@ final class JobCoordinator {
     StageLayout layout =
         isOutputEmpty
             ? new StageLayout(List.of(new StageLayout.TaskInput(List.of(), 0, 1, null, null)))
-            : stage.copyOutput == null || stage.isScanOfBuild() ? chooser.chooseLayout() : stage.copyOutput.createLayout();
+            : stage.copyOutput == null || stage.isScanOfBuild()
+                ? chooser.chooseLayout()
+                : stage.copyOutput.createLayout();
     if (spec.durability() == null) {
       stage.createTasks(layout, isOutputEmpty);
       if (stage.isComplete()

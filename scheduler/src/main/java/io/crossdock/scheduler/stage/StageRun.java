@@ -3,12 +3,12 @@ package io.crossdock.scheduler.stage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.plan.BucketedCopy;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
