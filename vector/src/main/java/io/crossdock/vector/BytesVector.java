@@ -1,7 +1,5 @@
 package io.crossdock.vector;
 
-
-
 import io.crossdock.vector.memory.HeapGuard;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -212,7 +210,7 @@ public final class BytesVector extends VariableWidthVector {
     long byteCount = input.sumLengths(offset, count);
     int position = allocateData(byteCount);
     System.arraycopy(input.lengths, offset, lengths, targetRow, count);
-if (count > 1 && input.isContiguous(offset, count)) {
+    if (count > 1 && input.isContiguous(offset, count)) {
       int shift = position - input.starts[offset];
       System.arraycopy(input.data, input.starts[offset], data, position, (int) byteCount);
       for (int i = 0; i < count; i++) {
@@ -221,7 +219,7 @@ if (count > 1 && input.isContiguous(offset, count)) {
       return;
     }
     System.arraycopy(input.starts, offset, starts, targetRow, count);
-copyData(input.data, targetRow, count, position);
+    copyData(input.data, targetRow, count, position);
   }
 
   /** Returns true if each value of a range starts where the previous one ends. */
@@ -244,7 +242,8 @@ copyData(input.data, targetRow, count, position);
     copyData(input.data, targetRow, count, position);
   }
 
-  private static void gatherInts(int[] input, int[] rows, int offset, int count, int[] output, int outputOffset) {
+  private static void gatherInts(
+      int[] input, int[] rows, int offset, int count, int[] output, int outputOffset) {
     for (int i = 0; i < count; i++) {
       output[outputOffset + i] = input[rows[offset + i]];
     }
@@ -264,7 +263,9 @@ copyData(input.data, targetRow, count, position);
     }
   }
 
-  /** Copies rows whose ranges refer to {@code source} to the end of the data, at {@code position}. */
+  /**
+   * Copies rows whose ranges refer to {@code source} to the end of the data, at {@code position}.
+   */
   private void copyData(byte[] source, int firstRow, int count, int position) {
     byte[] output = data;
     int[] rowStarts = starts;
@@ -274,9 +275,11 @@ copyData(input.data, targetRow, count, position);
       int length = rowLengths[row];
       if (length <= SHORT_VALUE_BYTES && start <= source.length - SHORT_VALUE_BYTES) {
         LONGS.set(output, position, (long) LONGS.get(source, start));
-LONGS.set(output, position + Long.BYTES, (long) LONGS.get(source, start + Long.BYTES));
-LONGS.set(output, position + 2 * Long.BYTES, (long) LONGS.get(source, start + 2 * Long.BYTES));
-LONGS.set(output, position + 3 * Long.BYTES, (long) LONGS.get(source, start + 3 * Long.BYTES));
+        LONGS.set(output, position + Long.BYTES, (long) LONGS.get(source, start + Long.BYTES));
+        LONGS.set(
+            output, position + 2 * Long.BYTES, (long) LONGS.get(source, start + 2 * Long.BYTES));
+        LONGS.set(
+            output, position + 3 * Long.BYTES, (long) LONGS.get(source, start + 3 * Long.BYTES));
       } else if (length > 0) {
         System.arraycopy(source, start, output, position, length);
       }
@@ -304,8 +307,6 @@ LONGS.set(output, position + 3 * Long.BYTES, (long) LONGS.get(source, start + 3 
       prefetchSink = bits;
     }
   }
-
-  
 
   @Override
   long getValueBytes() {

@@ -5,9 +5,9 @@ import java.util.List;
 /** Accumulates copies of rows in flat vectors, which it reuses after {@link #clear}. */
 public final class RowBuffer {
   /** The size of longer strings varies too much to be extrapolated. */
-private static final int MAX_RESERVED_VALUE_BYTES = 64;
+  private static final int MAX_RESERVED_VALUE_BYTES = 64;
 
-private final List<FlatVector> columns;
+  private final List<FlatVector> columns;
   private int rowCount;
   private int reservedRowCount;
 
@@ -44,11 +44,14 @@ private final List<FlatVector> columns;
       reservedRowCount =
           Math.max(requiredCount, (int) Math.min(4L * rowCount, expectedRowCount + 2L * count));
       for (FlatVector column : columns) {
- column.ensureCapacity(reservedRowCount);
- if (column instanceof BytesVector strings && rowCount >= RowBatch.MAX_ROW_COUNT && strings.getDataSize() <= (long) rowCount * MAX_RESERVED_VALUE_BYTES) {
-  strings.ensureDataCapacity((int) Math.min(1 << 30, (long) strings.getDataSize() * reservedRowCount / rowCount));
- }
-}
+        column.ensureCapacity(reservedRowCount);
+        if (column instanceof BytesVector strings
+            && rowCount >= RowBatch.MAX_ROW_COUNT
+            && strings.getDataSize() <= (long) rowCount * MAX_RESERVED_VALUE_BYTES) {
+          strings.ensureDataCapacity(
+              (int) Math.min(1 << 30, (long) strings.getDataSize() * reservedRowCount / rowCount));
+        }
+      }
     }
   }
 

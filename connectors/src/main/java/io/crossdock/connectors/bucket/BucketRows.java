@@ -1,15 +1,16 @@
 package io.crossdock.connectors.bucket;
 
-import io.crossdock.vector.DataType;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import io.crossdock.vector.RowBuffer;
-import io.crossdock.plan.table.CopyPart;
 import io.crossdock.execution.hash.BucketSorter;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.RowBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * The rows of one bucket, read in the order of their run and key. Each run has its own buffer, so
  * that sorting and gathering it stay in the CPU cache. Not thread-safe.
@@ -68,7 +69,9 @@ final class BucketRows {
 
   private RowBuffer reserveRows(int run, int count) {
     RowBuffer buffer = runs.get(run);
-    buffer.reserveRows(count, (int) ((long) expectedRowCount * (buffer.getRowCount() + count) / Math.max(1, rowCount)));
+    buffer.reserveRows(
+        count,
+        (int) ((long) expectedRowCount * (buffer.getRowCount() + count) / Math.max(1, rowCount)));
     return buffer;
   }
 
@@ -78,7 +81,10 @@ final class BucketRows {
       return false;
     }
     RowBuffer run = runs.get(orders.size());
-    orders.add(sortKeyIndex < 0 ? IntStream.range(0, run.getRowCount()).toArray() : keySorter.sortRows(run.getColumn(sortKeyIndex)));
+    orders.add(
+        sortKeyIndex < 0
+            ? IntStream.range(0, run.getRowCount()).toArray()
+            : keySorter.sortRows(run.getColumn(sortKeyIndex)));
     return true;
   }
 
@@ -88,7 +94,11 @@ final class BucketRows {
     for (int run = 0, offset = firstRow; output.getSize() < count; run++) {
       int[] order = orders.get(run);
       if (offset < order.length) {
-        output.appendRows(runs.get(run).getColumn(column), order, offset, Math.min(count - output.getSize(), order.length - offset));
+        output.appendRows(
+            runs.get(run).getColumn(column),
+            order,
+            offset,
+            Math.min(count - output.getSize(), order.length - offset));
       }
       offset = Math.max(0, offset - order.length);
     }

@@ -41,9 +41,9 @@ public final class BucketWriter implements Operator {
   private final BucketStore store;
   private final IoClass ioClass;
   private final MemoryReservation reservation;
-  
+
   private final int runColumnIndex;
-  
+
   private final RunDictionary runDictionary = new RunDictionary();
   private final List<ChunkEncoder> encoders;
   private final BucketRows rows;
@@ -74,7 +74,8 @@ public final class BucketWriter implements Operator {
     this.maxMemoryBytes = maxMemoryBytes;
     this.store = store;
     ioClass = context.getIoClass();
-    int sortKeyIndex = RowPartitioner.canKeepPages(part.keys().stream().map(TableColumn::type).toList())
+    int sortKeyIndex =
+        RowPartitioner.canKeepPages(part.keys().stream().map(TableColumn::type).toList())
             ? part.columns().indexOf(part.keys().getFirst())
             : -1;
     List<DataType> types = new ArrayList<>(part.columns().stream().map(TableColumn::type).toList());
@@ -85,7 +86,7 @@ public final class BucketWriter implements Operator {
     encoders = types.stream().map(ChunkEncoder::new).toList();
     blockRows = new RowBuffer(types);
     int expectedRowCount = Math.clamp(part.rowCount() / part.bucketCount() * 9 / 8, 0, 1 << 22);
-rows = new BucketRows(types, runColumnIndex, sortKeyIndex, expectedRowCount);
+    rows = new BucketRows(types, runColumnIndex, sortKeyIndex, expectedRowCount);
     reservation = context.createReservation();
   }
 
@@ -100,7 +101,7 @@ rows = new BucketRows(types, runColumnIndex, sortKeyIndex, expectedRowCount);
     if (runColumnIndex >= 0) {
       columns[runColumnIndex] = runDictionary.encodeRows(columns[runColumnIndex], batch.rowCount());
     }
-    
+
     rows.appendBatch(RowBatch.of(batch.rowCount(), columns));
     updateReservation();
     if (rows.getRowCount() > maxRowCount || rows.getRetainedBytes() > maxMemoryBytes) {
@@ -129,8 +130,10 @@ rows = new BucketRows(types, runColumnIndex, sortKeyIndex, expectedRowCount);
     if (!hasAllInput || write != null) {
       return null;
     } else if (!isSorted) {
- isSorted = !rows.sortNextRun();
- if (isSorted) { planGroups(); }
+      isSorted = !rows.sortNextRun();
+      if (isSorted) {
+        planGroups();
+      }
     } else if (encodedExtentCount < groups.size() * encoders.size()) {
       encodeNextExtent();
       updateReservation();

@@ -1,7 +1,6 @@
 package io.crossdock.connectors.bucket;
 
 import io.crossdock.parquet.format.LittleEndian;
-import io.crossdock.vector.encoding.BitUnpacker;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
@@ -9,6 +8,7 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.encoding.BitUnpacker;
 import io.crossdock.vector.encoding.ByteSink;
 import io.crossdock.vector.encoding.ColumnDecoder;
 import io.crossdock.vector.encoding.FixedLengthStrings;

@@ -1,9 +1,10 @@
 package io.crossdock.connectors.bucket;
 
-import java.util.Arrays;
-import io.crossdock.vector.FlatVector;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.parquet.write.BitPacker;
+import io.crossdock.vector.FlatVector;
+import java.util.Arrays;
+
 /**
  * Orders rows by an integer key, with a radix sort. The lowest bits of a key with a wide range are
  * ignored, because no reader depends on the order. Not thread-safe.
@@ -29,7 +30,9 @@ final class RowSorter {
     }
     int rowBits = BitPacker.getBitWidth(rowCount);
     int keyBits = rowCount == 0 ? 0 : initializeEntries(key, rowBits);
-    for (int bit = 0, passCount = Math.ceilDiv(keyBits, MAX_DIGIT_BITS); passCount > 0; passCount--) {
+    for (int bit = 0, passCount = Math.ceilDiv(keyBits, MAX_DIGIT_BITS);
+        passCount > 0;
+        passCount--) {
       int digitBits = (keyBits - bit) / passCount;
       sortByDigit(rowCount, rowBits + bit, (1 << digitBits) - 1);
       bit += digitBits;

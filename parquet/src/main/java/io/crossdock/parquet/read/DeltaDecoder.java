@@ -1,8 +1,8 @@
 package io.crossdock.parquet.read;
 
-import io.crossdock.vector.encoding.DeltaUnpacker;
-import io.crossdock.vector.encoding.BitUnpacker;
 import io.crossdock.parquet.format.ParquetFormatException;
+import io.crossdock.vector.encoding.BitUnpacker;
+import io.crossdock.vector.encoding.DeltaUnpacker;
 
 /** Decodes DELTA_BINARY_PACKED. The input is left after the last miniblock that holds a value. */
 final class DeltaDecoder {

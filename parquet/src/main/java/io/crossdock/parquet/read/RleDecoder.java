@@ -1,7 +1,7 @@
 package io.crossdock.parquet.read;
 
-import io.crossdock.vector.encoding.BitUnpacker;
 import io.crossdock.parquet.format.ParquetFormatException;
+import io.crossdock.vector.encoding.BitUnpacker;
 import java.util.Arrays;
 
 /** Decodes the run-length and bit-packing hybrid of levels, dictionary indexes and booleans. */

@@ -29,17 +29,17 @@ final class BitPacking {
   }
 
   /**
-   * Returns the position after the values. An input without padding is read in the 8 bytes that end with each value, so {@code
-   * position} must be at least 8.
+   * Returns the position after the values. An input without padding is read in the 8 bytes that end
+   * with each value, so {@code position} must be at least 8.
    */
   static int unpackValues(
       byte[] input, int position, int bitWidth, long[] values, int first, int end) {
     int endPosition = position + Math.ceilDiv((end - first) * bitWidth, Byte.SIZE);
-if (endPosition <= input.length - ByteSink.PADDING_BYTES) {
- BitUnpacker.unpackLongs(input, position, bitWidth, 0, values, first, end - first);
- return endPosition;
-}
-long mask = (1L << bitWidth) - 1;
+    if (endPosition <= input.length - ByteSink.PADDING_BYTES) {
+      BitUnpacker.unpackLongs(input, position, bitWidth, 0, values, first, end - first);
+      return endPosition;
+    }
+    long mask = (1L << bitWidth) - 1;
     int endBit = 0;
     for (int i = first; i < end; i++) {
       endBit += bitWidth;
