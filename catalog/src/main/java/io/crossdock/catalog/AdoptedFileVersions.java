@@ -87,7 +87,7 @@ final class AdoptedFileVersions {
    */
   long[] findVersions(IcebergTable table, List<DataFile> files) {
     Map<String, BlobInfo> blobs =
-        mayHaveAddedFiles(table.getMetadata()) || isRegistered(table)
+        !table.isForeign() && (mayHaveAddedFiles(table.getMetadata()) || isRegistered(table))
             ? verifyFiles(
                 table,
                 files.stream()

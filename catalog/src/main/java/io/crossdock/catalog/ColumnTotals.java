@@ -31,7 +31,7 @@ record ColumnTotals(long countedRowCount, Map<NestedField, ColumnSummary> summar
 
   /** Reads the manifests only if no commit has stored the totals yet. */
   static ColumnTotals loadTotals(IcebergTable table) {
-    return table.getMetadata().properties().containsKey(ROW_COUNT_PROPERTY)
+    return !table.isForeign() && table.getMetadata().properties().containsKey(ROW_COUNT_PROPERTY)
         ? parseProperties(table.getMetadata(), table.getMetadata().properties())
         : readManifests(table.getMetadata(), table.getDataManifests());
   }

@@ -1,5 +1,9 @@
 package io.crossdock.catalog;
 
+import org.apache.iceberg.util.LocationUtil;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ContentFile;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -53,7 +57,18 @@ public final class IcebergTable {
   private final Supplier<Map<Long, String>> recentImports;
   private final Supplier<TableStatistics> statistics = Suppliers.memoize(this::computeStatistics);
 
+  /** Whether another catalog owns the table, so that no file follows Crossdock's conventions. */
+  private final boolean isForeign;
+
+  private final Supplier<ForeignDeletes> foreignDeletes =
+      Suppliers.memoize(() -> new ForeignDeletes(this));
+
   IcebergTable(TableMetadata metadata, StagedFileIo fileIo) {
+    this(metadata, fileIo, false);
+  }
+
+  IcebergTable(TableMetadata metadata, StagedFileIo fileIo, boolean isForeign) {
+    this.isForeign = isForeign;
     this.metadata = metadata;
     this.columns = IcebergTypes.toColumns(metadata.schema().columns(), metadata.properties());
     this.manifests =
@@ -72,6 +87,15 @@ public final class IcebergTable {
   /** Returns the directory that holds all metadata and data files. */
   public String getRootDirectory() {
     return metadata.location();
+  }
+
+  boolean isForeign() {
+    return isForeign;
+  }
+
+  /** Returns the delete files other than deletion vectors, which only a foreign table has. */
+  public ForeignDeletes getForeignDeletes() {
+    return foreignDeletes.get();
   }
 
   public List<TableColumn> getColumns() {
@@ -174,7 +198,7 @@ public final class IcebergTable {
     return new FileSelector(this, scan).findFileBuckets(key);
   }
 
-  /** Returns a target whose files go to the directory {@code data/<writeId>} of the table. */
+  /** Returns a target whose files go to the directory {@code writeId} among the table's data. */
   public WriteTarget createWriteTarget(String writeId) {
     for (NestedField field : metadata.schema().columns()) {
       if (field.writeDefault() != null) {
@@ -183,8 +207,13 @@ public final class IcebergTable {
                 .formatted(field.name()));
       }
     }
-    return TableOptions.createWriteTarget(
-        metadata, columns, getRootDirectory() + "/data/" + writeId);
+    String directory = getRootDirectory() + "/data";
+    if (isForeign) {
+      directory =
+          LocationUtil.stripTrailingSlash(
+              metadata.property(TableProperties.WRITE_DATA_LOCATION, directory));
+    }
+    return TableOptions.createWriteTarget(metadata, columns, directory + "/" + writeId);
   }
 
   /** Returns the highest sequence number that a file of this version can have. */
@@ -311,7 +340,11 @@ public final class IcebergTable {
    * for each import, also for one that gets the sequence number of a rolled-back import. It is not
    * negative, so readers do not verify it.
    */
-  long getCacheVersion(DataFile file) {
+  long getCacheVersion(ContentFile<?> file) {
+    if (isForeign) {
+      String identity = metadata.uuid() + "@" + file.fileSequenceNumber();
+      return Hashing.murmur3_128().hashUnencodedChars(identity).asLong() & Long.MAX_VALUE;
+    }
     return file.location().startsWith(getRootDirectory())
         ? 0
         : Hashing.murmur3_128()
@@ -329,7 +362,7 @@ public final class IcebergTable {
    * Returns null for the table's own files, which have field ids and store their partition columns.
    */
   @Nullable FileProjection findProjection(DataFile file) {
-    if (file.location().startsWith(getRootDirectory())) {
+    if (!isForeign && file.location().startsWith(getRootDirectory())) {
       return null;
     }
     Map<String, ScalarValue> constants = new HashMap<>();
@@ -346,6 +379,9 @@ public final class IcebergTable {
             field.name(),
             IcebergTypes.toSqlValue(field.type(), file.partition().get(i, Object.class)));
       }
+    }
+    if (isForeign) {
+      getForeignDeletes().addPartitionKey(file, constants);
     }
     return FileProjection.of(constants, nameMapping.get());
   }
@@ -420,12 +456,13 @@ public final class IcebergTable {
 
   private Map<String, DeleteFile> indexDeletionVectors() {
     Map<String, DeleteFile> vectors = new HashMap<>();
-    streamDeleteFiles().forEachOrdered(file -> vectors.put(file.referencedDataFile(), file));
+    streamDeleteFiles().filter(file -> file.format() == FileFormat.PUFFIN).forEachOrdered(file -> vectors.put(file.referencedDataFile(), file));
     return vectors;
   }
 
   private TableStatistics computeStatistics() {
-    long rowCount = countRows();
+    // An equality delete can match any number of rows.
+    long rowCount = isForeign ? countStoredRows() : countRows();
     ColumnTotals totals = ColumnTotals.loadTotals(this);
     Map<String, ColumnStatistics> columnStatistics = new HashMap<>();
     for (TableColumn column : columns) {

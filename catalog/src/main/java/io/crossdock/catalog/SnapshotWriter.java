@@ -187,7 +187,7 @@ final class SnapshotWriter {
     return files;
   }
 
-  private List<DataFile> convertFiles(TableChange change) {
+  List<DataFile> convertFiles(TableChange change) {
     FileMetrics metrics = new FileMetrics(metadata.schema());
     return ManifestClustering.sortFiles(
         metadata,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Iceberg's view of the blob store. New files stay in memory until {@link #flushFiles}, so that a
  * commit waits for one round of writes and never writes its intermediate manifests.
  */
-final class StagedFileIo implements FileIO {
+class StagedFileIo implements FileIO {
   private final transient MetadataFiles metadataFiles;
   private final Map<String, byte[]> stagedFiles = new ConcurrentHashMap<>();
 

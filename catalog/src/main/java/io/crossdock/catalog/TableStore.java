@@ -219,7 +219,13 @@ public final class TableStore implements ScanPlanner {
 
   public IcebergTable loadTable(String metadataLocation) {
     IcebergTable table = tables.getIfPresent(metadataLocation);
-    if (table == null) {
+    if (table == null && metadataLocation.startsWith(ScanSource.IcebergTable.FOREIGN_PREFIX)) {
+      String fileLocation = metadataLocation.split(":", 3)[2];
+      // A table that is created again can reuse a name such as v1.metadata.json.
+      metadataFiles.invalidateFile(fileLocation);
+      table = new IcebergTable(parseMetadata(fileLocation), readOnlyIo, true);
+      tables.put(metadataLocation, table);
+    } else if (table == null) {
       TableMetadata metadata = parseMetadata(metadataLocation);
       table = new IcebergTable(metadata, readOnlyIo);
       latestVersionMillis.accumulate(metadata.lastUpdatedMillis());
@@ -471,11 +477,11 @@ public final class TableStore implements ScanPlanner {
     return switch (scan.source()) {
       case ScanSource.IcebergTable source -> {
         IcebergTable table = loadTable(source.metadataLocation());
-        if (scan.filter() != null) {
+        if (scan.filter() != null && !table.isForeign()) {
           adoptedFileVersions.verifyPartitions(table);
         }
         SplitPlanner planner = new SplitPlanner(table, scan);
-        ScanInput input = planner.selectSharedSplits();
+        ScanInput input = table.isForeign() ? null : planner.selectSharedSplits();
         if (input == null) {
           input =
               ScanInput.ofSplits(

@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.master.statement.foreign.CatalogDefinitions;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -262,6 +263,8 @@ public final class MasterServer implements AutoCloseable {
             options.queryHistoryRetention(),
             options.auditLogRetention());
     history.listSystemTables().forEach(systemCatalog::addTable);
+    systemCatalog.addTable(
+        new SystemTable<>("catalogs", CatalogDefinitions.CatalogRow.class, false, () -> CatalogDefinitions.listRows(log.getLocalSnapshot())));
     StatementServices services =
         new StatementServices(
             context,

@@ -37,13 +37,15 @@ public record DistributedPlan(
     return stages.getLast();
   }
 
-  /** Returns the metadata locations of the table versions that the stages scan. */
+  /** Returns the metadata locations of the cluster's own table versions that the stages scan. */
   public List<String> listScannedVersions() {
     return stages.stream()
         .flatMap(stage -> stage.getScans().stream())
         .map(PlanNode.TableScan::source)
         .filter(ScanSource.IcebergTable.class::isInstance)
-        .map(source -> ((ScanSource.IcebergTable) source).metadataLocation())
+        .map(ScanSource.IcebergTable.class::cast)
+        .filter(table -> !table.belongsToOtherCatalog())
+        .map(ScanSource.IcebergTable::metadataLocation)
         .toList();
   }
 

@@ -14,8 +14,18 @@ public sealed interface ScanSource {
   record IcebergTable(
       String name, String metadataLocation, boolean readsRewrittenFiles, int sampleInterval)
       implements ScanSource {
+    /**
+     * Starts the {@code metadataLocation} of a table of another catalog. An id of the version, a
+     * colon and the location of the file follow.
+     */
+    public static final String FOREIGN_PREFIX = "foreign:";
+
     public IcebergTable(String name, String metadataLocation) {
       this(name, metadataLocation, false, 0);
+    }
+
+    public boolean belongsToOtherCatalog() {
+      return metadataLocation.startsWith(FOREIGN_PREFIX);
     }
 
     /** Returns the source of a scan that needs only the files in which its plan changes rows. */
@@ -27,6 +37,14 @@ public sealed interface ScanSource {
       return new IcebergTable(name, metadataLocation, false, interval);
     }
   }
+
+  /**
+   * The rows of some delete files of a table of another catalog.
+   *
+   * @param equalityFieldIds those of the equality delete files, ascending; empty for the position
+   *     delete files
+   */
+  record IcebergDeletes(IcebergTable table, List<Integer> equalityFieldIds) implements ScanSource {}
 
   /** The files of {@code read_parquet}. */
   record ParquetFiles(String pattern) implements ScanSource {}

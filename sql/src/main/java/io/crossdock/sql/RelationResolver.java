@@ -57,6 +57,11 @@ public interface RelationResolver {
    */
   Relation resolveFiles(String functionName, String pattern, Map<String, String> options);
 
+  /** Returns a table of a catalog of CREATE CATALOG. */
+  default Relation resolveForeignTable(ForeignName name) {
+    throw QueryException.createUnsupported("a table of another catalog in this kind of statement");
+  }
+
   /** Returns a table as of the time or the snapshot id that {@code expressionSql} gives. */
   default Relation resolveVersion(QualifiedName name, boolean isTimestamp, String expressionSql) {
     throw QueryException.createUnsupported("AS OF in this kind of statement");

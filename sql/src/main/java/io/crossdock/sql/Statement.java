@@ -62,6 +62,30 @@ public sealed interface Statement {
       QualifiedName table, List<String> columnNames, boolean isOverwrite, ParsedQuery query)
       implements Statement {}
 
+  /** An INSERT into a table of another system. */
+  record InsertForeign(ForeignName table, List<String> columnNames, ParsedQuery query)
+      implements Statement {}
+
+  /** {@code secretNames} has the options of the form {@code name = SECRET secret_name}. */
+  record CreateCatalog(
+      String name,
+      boolean ifNotExists,
+      String connectorName,
+      Map<String, String> options,
+      Map<String, String> secretNames)
+      implements Statement {}
+
+  record DropCatalog(String name, boolean ifExists) implements Statement {}
+
+  /** GRANT or REVOKE on whole catalogs, or on some of their tables. */
+  record GrantForeign(
+      boolean isRevoke,
+      Set<Privilege> privileges,
+      List<String> catalogNames,
+      List<ForeignName> tables,
+      List<String> roleNames)
+      implements Statement {}
+
   /** What a clause of MERGE does. */
   enum RowAction {
     INSERT,

@@ -110,6 +110,9 @@ final class QueryHandlers {
     List<Expression.Literal> parameters = run.parameters();
     StatementScope scope = run.scope();
     Cancellation cancellation = run.cancellation();
+    if (explain.isAnalyze() && explain.statement() instanceof Statement.InsertForeign) {
+      throw QueryException.createUnsupported("EXPLAIN ANALYZE of an INSERT into another catalog");
+    }
     long startNanos = System.nanoTime();
     DistributedPlan plan;
     Replanner replanner = new Replanner();

@@ -18,6 +18,7 @@ public final class StatementHandlers {
               WriteHandlers.listHandlers(),
               CatalogHandlers.listHandlers(),
               AccessHandlers.listHandlers(),
+              ForeignHandlers.listHandlers(),
               JobHandlers.listHandlers(),
               ProcedureHandlers.listHandlers(),
               ClusterHandlers.listHandlers(),

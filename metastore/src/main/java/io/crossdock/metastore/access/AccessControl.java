@@ -1,5 +1,6 @@
 package io.crossdock.metastore.access;
 
+import io.crossdock.sql.ForeignName;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
@@ -124,6 +125,29 @@ public final class AccessControl {
       return true;
     } catch (QueryException _) {
       return false;
+    }
+  }
+
+  public boolean hasForeignPrivilege(ForeignName table, Privilege privilege) {
+    return hasPrivilege(null, Grants.buildCatalogKey(table.catalog()), privilege)
+        || hasPrivilege(null, Grants.buildForeignKey(table), privilege);
+  }
+
+  public void checkForeignTable(ForeignName table, Privilege privilege) {
+    if (!hasForeignPrivilege(table, privilege)) {
+      throw createDenied(
+          "permission denied for table \"%s\": %s is required".formatted(table, privilege));
+    }
+  }
+
+  /** Requires a privilege on the catalog or on one of its tables. */
+  public void checkCatalog(String catalogName) {
+    if (!isSuperuser
+        && view.list(Grants.KEYSPACE).entrySet().stream()
+            .filter(entry -> entry.getKey().startsWith(Grants.buildCatalogKey(catalogName)))
+            .flatMap(entry -> entry.getValue().entries().stream())
+            .noneMatch(grant -> isMemberOf(grant.roleName()))) {
+      throw createDenied("permission denied for catalog \"%s\"".formatted(catalogName));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.metastore.catalog;
 
+import io.crossdock.sql.ForeignName;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
@@ -32,6 +33,16 @@ public record Grants(List<Grant> entries) {
   /** Returns the key of a schema. That of a relation is its id, so grants follow a rename. */
   public static String buildSchemaKey(String schemaName) {
     return "schema/" + schemaName;
+  }
+
+  /** Returns the key of all tables of a catalog. It starts the key of each of them. */
+  public static String buildCatalogKey(String catalogName) {
+    return "catalog/" + catalogName + '\0';
+  }
+
+  /** The grants of a foreign table belong to its name, because another system can replace it. */
+  public static String buildForeignKey(ForeignName table) {
+    return buildCatalogKey(table.catalog()) + table.schema() + '\0' + table.name();
   }
 
   /**

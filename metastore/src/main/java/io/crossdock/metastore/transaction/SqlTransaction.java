@@ -95,7 +95,7 @@ public final class SqlTransaction {
   }
 
   /** The position to which {@link #rollBackTo} returns. */
-  public record Mark(int changeCount, int writeCount, int jobCount) {}
+  public record Mark(int changeCount, int writeCount, int jobCount, boolean hasForeignCommit) {}
 
   private final MetadataLog log;
   private final SnapshotPins pins;
@@ -121,6 +121,7 @@ public final class SqlTransaction {
   private final List<TransactionJob> jobs = new ArrayList<>();
   private Consumer<MetadataView> sessionCheck = _ -> {};
   private Consumer<MetadataTransaction> commitExtension = _ -> {};
+  private @Nullable ForeignCommit foreignCommit;
   private @Nullable FixedSnapshot fixedSnapshot;
   private @Nullable MetadataTransaction view;
   private SnapshotPins.@Nullable Pin statementPin;
@@ -201,7 +202,7 @@ public final class SqlTransaction {
 
   /** Returns whether the transaction delays a compaction or the deletion of files. */
   public boolean holdsResources() {
-    return !writeIds.isEmpty() || fixedSnapshot != null;
+    return !writeIds.isEmpty() || fixedSnapshot != null || foreignCommit != null;
   }
 
   public boolean ownsWrite(String writeId) {
@@ -235,6 +236,9 @@ public final class SqlTransaction {
    * pin, and has called {@link MetadataLog#readSnapshot} since it received the statement.
    */
   public MetadataTransaction startStatement(Statement statement, boolean isExecution) {
+    if (foreignCommit != null) {
+      throw createForeignWriteError();
+    }
     reads.finishStatement(
         currentStatement != null && accessesRows(currentStatement), changedTableId);
     changedTableId = null;
@@ -494,6 +498,29 @@ public final class SqlTransaction {
     jobs.add(job);
   }
 
+  /**
+   * Runs {@code write}, which then is the only change that this transaction can commit: no commit
+   * is atomic across two systems, and no later statement would see the write.
+   */
+  public void stageForeignWrite(Supplier<ForeignCommit> write) {
+    if (hasChanges()) {
+      throw createForeignWriteError();
+    }
+    foreignCommit = write.get();
+  }
+
+  private static QueryException createForeignWriteError() {
+    return new QueryException(
+        SqlState.ACTIVE_SQL_TRANSACTION,
+        "an INSERT into another catalog must be the only write and the last statement of its transaction");
+  }
+
+  private Optional<ForeignCommit> takeForeignCommit() {
+    Optional<ForeignCommit> taken = Optional.ofNullable(foreignCommit);
+    foreignCommit = null;
+    return taken;
+  }
+
   /** Commits the staged changes. After a failure, roll back. */
   public void commit() {
     commit(new Cancellation());
@@ -505,6 +532,7 @@ public final class SqlTransaction {
    */
   public void commit(Cancellation cancellation) {
     jobs.forEach(TransactionJob::startCommit);
+    takeForeignCommit().ifPresent(ForeignCommit::commitWrite);
     if (hasChanges()) {
       try (SnapshotPins.Pin _ = pins.acquirePin()) {
         if (isExplicit || fixedSnapshot != null) {
@@ -576,7 +604,7 @@ public final class SqlTransaction {
 
   /** Discards the changes. Safe after a commit of unknown outcome: an abort needs the intent. */
   public void rollBack(QueryException reason) {
-    rollBackTo(new Mark(0, 0, 0), reason);
+    rollBackTo(new Mark(0, 0, 0, false), reason);
     releaseSnapshot();
   }
 
@@ -588,7 +616,7 @@ public final class SqlTransaction {
 
   /** Requires that no statement is staging changes. */
   public Mark createMark() {
-    return new Mark(changes.size(), writeIds.size(), jobs.size());
+    return new Mark(changes.size(), writeIds.size(), jobs.size(), foreignCommit != null);
   }
 
   private static <T> List<T> removeTail(List<T> elements, int startIndex) {
@@ -604,6 +632,9 @@ public final class SqlTransaction {
   /** Discards the changes after {@code mark}. What their statements read still causes conflicts. */
   public void rollBackTo(Mark mark, QueryException reason) {
     removeTail(jobs, mark.jobCount()).forEach(job -> job.finish(reason));
+    if (!mark.hasForeignCommit()) {
+      takeForeignCommit().ifPresent(ForeignCommit::abortWrite);
+    }
     changes.subList(mark.changeCount(), changes.size()).clear();
     bindChanges();
     isViewStale = true;

@@ -1,5 +1,6 @@
 package io.crossdock.sql.parser;
 
+import io.crossdock.sql.ForeignName;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import io.crossdock.sql.QualifiedName;
@@ -129,7 +130,15 @@ final class AccessParser {
     } else if (!cursor.acceptTokens("on")) {
       return new Statement.GrantRoles(isRevoke, words, parseGrantees(isRevoke));
     }
+    // A table can be called "catalog".
+    if (cursor.isAt("catalog") && cursor.peekToken().getNext().isIdentifier()) {
+      cursor.readToken();
+      return createForeignGrant(isRevoke, words, cursor.parseList(cursor::parseIdentifier), List.of());
+    }
     GrantTarget target = parseTarget();
+    if (target == GrantTarget.TABLE && cursor.isAtForeignName()) {
+      return createForeignGrant(isRevoke, words, List.of(), cursor.parseList(cursor::parseForeignName));
+    }
     List<QualifiedName> names =
         cursor.parseList(() ->
             target == GrantTarget.TABLE
@@ -137,6 +146,20 @@ final class AccessParser {
                 : new QualifiedName(null, cursor.parseIdentifier()));
     return new Statement.GrantPrivileges(
         isRevoke, convertPrivileges(words, target), target, names, parseGrantees(isRevoke));
+  }
+
+  private Statement createForeignGrant(
+      boolean isRevoke, List<String> words, List<String> catalogNames, List<ForeignName> tables)
+      throws ParseException {
+    Set<Privilege> privileges = convertPrivileges(words, GrantTarget.TABLE);
+    // A privilege must not start to apply when its statement becomes available.
+    if (privileges.retainAll(EnumSet.of(Privilege.SELECT, Privilege.INSERT))
+        && !words.contains("all")) {
+      throw QueryException.createUnsupported(
+          "privileges other than SELECT and INSERT in another catalog");
+    }
+    return new Statement.GrantForeign(
+        isRevoke, privileges, catalogNames, tables, parseGrantees(isRevoke));
   }
 
   /** Parses what follows ALTER DEFAULT PRIVILEGES. */

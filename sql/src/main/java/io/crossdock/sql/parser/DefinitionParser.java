@@ -61,6 +61,9 @@ final class DefinitionParser {
     if (cursor.acceptTokens("resource", "group")) {
       return new Statement.DefineResourceGroup(cursor.parseIdentifier(), true, parseOptions());
     }
+    if (cursor.acceptTokens("catalog")) {
+      return parseCreateCatalog();
+    }
     boolean orReplace = cursor.acceptTokens("or", "replace");
     if (cursor.acceptTokens("function")) {
       return new RoutineParser(cursor).parseCreate(orReplace);
@@ -143,6 +146,16 @@ final class DefinitionParser {
     };
   }
 
+  private Statement parseCreateCatalog() throws ParseException {
+    boolean ifNotExists = cursor.acceptTokens("if", "not", "exists");
+    String name = cursor.parseIdentifier();
+    cursor.expectTokens("using");
+    String connectorName = cursor.parseIdentifier();
+    SecretOptions options = parseSecretOptions();
+    return new Statement.CreateCatalog(
+        name, ifNotExists, connectorName, options.values(), options.secretNames());
+  }
+
   boolean acceptTemporary() {
     return cursor.acceptTokens("temp") || cursor.acceptTokens("temporary");
   }
@@ -160,6 +173,10 @@ final class DefinitionParser {
     if (cursor.acceptTokens("resource", "group")) {
       boolean isOptional = cursor.acceptTokens("if", "exists");
       return new Statement.DropResourceGroup(cursor.parseLabel(), isOptional);
+    }
+    if (cursor.acceptTokens("catalog")) {
+      boolean isOptional = cursor.acceptTokens("if", "exists");
+      return new Statement.DropCatalog(cursor.parseIdentifier(), isOptional);
     }
     if (cursor.acceptTokens("function")) {
       return new RoutineParser(cursor).parseDrop();

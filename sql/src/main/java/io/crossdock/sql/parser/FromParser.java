@@ -1,5 +1,7 @@
 package io.crossdock.sql.parser;
 
+import java.util.stream.Stream;
+import io.crossdock.sql.ForeignName;
 import static io.crossdock.sql.syntax.SyntaxNodes.addAlias;
 import static io.crossdock.sql.syntax.SyntaxNodes.createCall;
 import static io.crossdock.sql.syntax.SyntaxNodes.createIdentifier;
@@ -94,6 +96,10 @@ final class FromParser {
   }
 
   SqlNode parseTableName() throws ParseException {
+    if (cursor.isAtForeignName()) {
+      ForeignName name = cursor.parseForeignName();
+      return addAlias(new TableReference.Foreign(name).toIdentifier(), name.name());
+    }
     QualifiedName name = cursor.parseQualifiedName();
     return addAlias(createReference(name), name.name());
   }
@@ -318,6 +324,9 @@ final class FromParser {
     if (cursor.acceptTokens("json_table", "(")) {
       return applyAlias(new JsonQueryParser(cursor).parseTable(), parseAlias("json_table"), true);
     }
+    if (cursor.isAtForeignName()) {
+      return parseForeignTable();
+    }
     boolean hasTableKeyword = cursor.acceptTokens("table", "(");
     QualifiedName name = cursor.parseQualifiedName();
     SqlNode item =
@@ -334,6 +343,17 @@ final class FromParser {
       // Any alias hides a table from schema.table.column, which never matches a subquery.
       item = Queries.selectAll(addAlias(item, alias.name()));
     }
+    return applyAlias(cursor.acceptTokens("tablesample") ? parseSample(item) : item, alias, false);
+  }
+
+  private SqlNode parseForeignTable() throws ParseException {
+    ForeignName name = cursor.parseForeignName();
+    if (cursor.isAt("(")
+        || Stream.of("version", "timestamp", "system_time").anyMatch(word -> cursor.isAt("for", word))) {
+      throw QueryException.createUnsupported("a function or an earlier version in another catalog");
+    }
+    SqlNode item = new TableReference.Foreign(name).toIdentifier();
+    Alias alias = parseAlias(name.name());
     return applyAlias(cursor.acceptTokens("tablesample") ? parseSample(item) : item, alias, false);
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.sql.parser;
 
+import io.crossdock.sql.ForeignName;
 import com.google.common.base.Ascii;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
@@ -203,12 +204,15 @@ final class StatementParser {
   }
 
   /** Returns null for REPLACE WHERE, which is a row change. */
-  private Statement.@Nullable Insert parseInsert(String withClause) throws ParseException {
+  private @Nullable Statement parseInsert(String withClause) throws ParseException {
     boolean isOverwrite = cursor.acceptTokens("overwrite");
     if (!isOverwrite) {
       cursor.expectTokens("into");
     } else if (!cursor.acceptTokens("into")) {
       cursor.acceptTokens("table");
+    }
+    if (!isOverwrite && cursor.isAtForeignName()) {
+      return parseForeignInsert(withClause);
     }
     QualifiedName table = cursor.parseQualifiedName();
     if (cursor.acceptTokens("as")) {
@@ -219,16 +223,31 @@ final class StatementParser {
     if (!isOverwrite && cursor.isAt("replace", "where")) {
       return null;
     }
+    return new Statement.Insert(table, columnNames, isOverwrite, parseInsertedRows(withClause));
+  }
+
+  private Statement parseForeignInsert(String withClause) throws ParseException {
+    ForeignName table = cursor.parseForeignName();
+    List<String> columnNames = cursor.parseColumnNames();
+    cursor.refuseTokens("replace", "where");
+    SqlToken first = cursor.peekToken();
+    ParsedQuery query = parseInsertedRows(withClause);
+    for (SqlToken token = first; !token.equals(cursor.peekToken()); token = token.getNext()) {
+      if (token.matches("default")) {
+        throw QueryException.createUnsupported(
+            "DEFAULT for a table of another catalog; omit the column from the column list");
+      }
+    }
+    return new Statement.InsertForeign(table, columnNames, query);
+  }
+
+  private ParsedQuery parseInsertedRows(String withClause) throws ParseException {
     ParsedQuery query =
         cursor.acceptTokens("default", "values")
             ? new ParsedQuery("VALUES (DEFAULT)")
             : parseQuery();
     cursor.refuseTokens("on", "conflict");
-    return new Statement.Insert(
-        table,
-        columnNames,
-        isOverwrite,
-        withClause.isEmpty() ? query : new ParsedQuery(withClause + " (" + query.sql() + ")"));
+    return withClause.isEmpty() ? query : new ParsedQuery(withClause + " (" + query.sql() + ")");
   }
 
   private Statement parseExplain() throws ParseException {

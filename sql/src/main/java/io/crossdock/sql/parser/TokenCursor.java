@@ -1,5 +1,6 @@
 package io.crossdock.sql.parser;
 
+import io.crossdock.sql.ForeignName;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import io.crossdock.sql.QualifiedName;
@@ -160,11 +161,28 @@ abstract class TokenCursor {
     for (int i = 0; i < 2 && acceptTokens("."); i++) {
       if (name.schema() != null && !name.schema().equals(QualifiedName.DATABASE_NAME)) {
         throw QueryException.createUnsupported(
-            "a reference to the database \"%s\"".formatted(name.schema()));
+            "a reference to the database or catalog \"%s\" in this position".formatted(name.schema()));
       }
       name = new QualifiedName(name.name(), parseLabel());
     }
     return name;
+  }
+
+  /** Returns true at {@code catalog.schema.name}, unless the catalog is the cluster's database. */
+  boolean isAtForeignName() {
+    SqlToken first = peekToken();
+    return first.isIdentifier()
+        && !first.image.equals(QualifiedName.DATABASE_NAME)
+        && first.getNext().matches(".")
+        && first.getNext().getNext().getNext().matches(".");
+  }
+
+  ForeignName parseForeignName() throws ParseException {
+    String catalog = parseIdentifier();
+    expectTokens(".");
+    String schema = parseLabel();
+    expectTokens(".");
+    return new ForeignName(catalog, schema, parseLabel());
   }
 
   String parseString() throws ParseException {

@@ -1,5 +1,6 @@
 package io.crossdock.sql.syntax;
 
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.QualifiedName;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,6 +24,11 @@ public sealed interface TableReference {
     private static final String PREFIX = "\0\0";
   }
 
+  /** A table of another system. */
+  record Foreign(ForeignName name) implements TableReference {
+    private static final String PREFIX = "\0\0\0";
+  }
+
   default SqlIdentifier toIdentifier() {
     return SyntaxNodes.createIdentifier(
         switch (this) {
@@ -35,6 +41,8 @@ public sealed interface TableReference {
                   + expressionSql
                   + '\0'
                   + new Named(name).toIdentifier().getSimple();
+          case Foreign(ForeignName name) ->
+              Foreign.PREFIX + String.join("\0", name.catalog(), name.schema(), name.name());
           case Files(String functionName, String pattern, Map<String, String> options) ->
               '\0'
                   + functionName
@@ -47,7 +55,10 @@ public sealed interface TableReference {
   }
 
   static TableReference parseIdentifier(String identifier) {
-    if (identifier.startsWith(Version.PREFIX)) {
+    if (identifier.startsWith(Foreign.PREFIX)) {
+      String[] parts = identifier.substring(Foreign.PREFIX.length()).split("\0", 3);
+      return new Foreign(new ForeignName(parts[0], parts[1], parts[2]));
+    } else if (identifier.startsWith(Version.PREFIX)) {
       String[] parts = identifier.substring(Version.PREFIX.length()).split("\0", 3);
       return new Version(
           ((Named) parseIdentifier(parts[2])).name(), Boolean.parseBoolean(parts[0]), parts[1]);

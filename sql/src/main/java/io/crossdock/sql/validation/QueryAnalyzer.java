@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import io.crossdock.sql.ForeignName;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
@@ -134,6 +135,7 @@ public final class QueryAnalyzer {
                     .orElseThrow(() ->
                         new QueryException(
                             SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+            case TableReference.Foreign(ForeignName name) -> resolver.resolveForeignTable(name);
             case TableReference.Version version ->
                 resolver.resolveVersion(
                     version.name(), version.isTimestamp(), version.expressionSql());

@@ -69,7 +69,7 @@ public final class Connectors {
 
   private Connector getConnector(ScanSource source) {
     return switch (source) {
-      case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> parquet;
+      case ScanSource.IcebergTable _, ScanSource.IcebergDeletes _, ScanSource.ParquetFiles _ -> parquet;
       case ScanSource.TextFiles _ -> text;
       case ScanSource.Kafka _ -> kafka;
       case ScanSource.Series _ -> series;

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.ddl;
 
+import java.util.Set;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
@@ -194,14 +195,20 @@ public final class RoleStatements {
     }
   }
 
-  public static void grantPrivileges(Statement.GrantPrivileges grant, StatementScope scope) {
+  /** Throws 42704 for a missing role. */
+  public static List<Grants.Grant> listGrants(List<String> roleNames, Set<Statement.Privilege> privileges, StatementScope scope) {
     List<Grants.Grant> entries = new ArrayList<>();
-    for (String roleName : grant.roleNames()) {
+    for (String roleName : roleNames) {
       if (!roleName.equals(Role.PUBLIC)) {
         Role.getRole(scope.transaction(), roleName);
       }
-      grant.privileges().forEach(privilege -> entries.add(new Grants.Grant(roleName, privilege)));
+      privileges.forEach(privilege -> entries.add(new Grants.Grant(roleName, privilege)));
     }
+    return entries;
+  }
+
+  public static void grantPrivileges(Statement.GrantPrivileges grant, StatementScope scope) {
+    List<Grants.Grant> entries = listGrants(grant.roleNames(), grant.privileges(), scope);
     Stream<String> keys =
         switch (grant.target()) {
           case DATABASE -> grant.names().stream().map(RoleStatements::getDatabaseKey);
@@ -240,7 +247,7 @@ public final class RoleStatements {
     return names;
   }
 
-  private static void changeGrants(
+  public static void changeGrants(
       MetadataTransaction transaction, String key, List<Grants.Grant> entries, boolean isRevoke) {
     if (!entries.isEmpty()) {
       transaction.put(

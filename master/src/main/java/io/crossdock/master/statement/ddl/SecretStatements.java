@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.ddl;
 
+import io.crossdock.metastore.catalog.CatalogDefinition;
 import static io.crossdock.plan.SecretCipher.SECRET_OPTIONS;
 
 import io.crossdock.master.statement.query.StatementScope;
@@ -45,7 +46,7 @@ public final class SecretStatements {
             .encryptValue(credential.value()));
   }
 
-  private static Secret getSecret(MetadataView view, String name) {
+  public static Secret getSecret(MetadataView view, String name) {
     return view.get(Secret.KEYSPACE, name)
         .orElseThrow(
             () -> new QueryException(SqlState.UNDEFINED_OBJECT, describeMissingSecret(name)));
@@ -57,6 +58,7 @@ public final class SecretStatements {
         CatalogStatements.reportProblem(
             drop.ifExists(), SqlState.UNDEFINED_OBJECT, describeMissingSecret(name.name()), scope);
       } else {
+        CatalogDefinition.checkSecretUnused(scope.transaction(), name.name());
         SourceCredentials.checkSecretUnused(
             scope.transaction(),
             name.name(),

@@ -106,9 +106,11 @@ public final class AnalyzedPlanPrinter {
 
   private static boolean canReadSource(ScanSource source, StatementScope scope) {
     return switch (source) {
+      case ScanSource.IcebergTable table when table.belongsToOtherCatalog() ->
+          scope.getAccessControl().canActAs(null);
       case ScanSource.IcebergTable table -> canSelect(table.name(), scope);
       case ScanSource.Kafka kafka -> canSelect(kafka.definition().name(), scope);
-      case ScanSource.ParquetFiles _, ScanSource.TextFiles _ ->
+      case ScanSource.IcebergDeletes _, ScanSource.ParquetFiles _, ScanSource.TextFiles _ ->
           scope.getAccessControl().canActAs(null);
       case ScanSource.Series _ -> true;
     };

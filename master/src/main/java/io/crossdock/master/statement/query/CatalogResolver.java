@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.sql.ForeignName;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -432,6 +433,13 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
     return new Scan(
         new ScanSource.ParquetFiles(pattern),
         scope.fileListings().openParquetFiles(pattern).getColumns());
+  }
+
+  @Override
+  public io.crossdock.sql.Relation resolveForeignTable(ForeignName name) {
+    addUnversionedInput("a table of another catalog");
+    markHiddenScanUnless(access -> access.hasForeignPrivilege(name, Statement.Privilege.SELECT));
+    return scope.getForeignCatalogs().resolveRelation(name, scope);
   }
 
   private Scan resolveTextFiles(TextFormat.Kind kind, String pattern, Map<String, String> options) {

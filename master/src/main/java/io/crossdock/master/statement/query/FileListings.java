@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.master.statement.foreign.ForeignCatalogs;
 import io.crossdock.catalog.InputFormat;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.TableStore;
@@ -15,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Lists each file pattern of one statement once, so that all its scans, including the copies that
  * the optimizer makes, read the same files while other files arrive. So it does with the offset
- * ranges of each Kafka source.
+ * ranges of each Kafka source, and with the versions of other systems' tables.
  */
 public final class FileListings {
   private record TextPattern(String pattern, InputFormat format) {}
@@ -25,8 +26,15 @@ public final class FileListings {
   private final Map<TextPattern, List<BlobInfo>> textFiles = new ConcurrentHashMap<>();
   private final Map<SourceDefinition, List<Split>> sourceSplits = new ConcurrentHashMap<>();
 
-  FileListings(TableStore store) {
+  private final ForeignCatalogs foreignCatalogs;
+
+  FileListings(TableStore store, ForeignCatalogs foreignCatalogs) {
     this.store = store;
+    this.foreignCatalogs = foreignCatalogs;
+  }
+
+  ForeignCatalogs getForeignCatalogs() {
+    return foreignCatalogs;
   }
 
   ParquetFileSet openParquetFiles(String pattern) {

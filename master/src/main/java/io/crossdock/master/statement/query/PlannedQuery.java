@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.master.statement.foreign.ForeignTable;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
@@ -81,6 +82,10 @@ public record PlannedQuery(
                 scope,
                 planner ->
                     planner.planInsert(insert.query(), columns, insert.columnNames(), parameters)));
+      }
+      case Statement.InsertForeign insert -> {
+        ForeignTable table = scope.getForeignCatalogs().getTable(insert.table(), Statement.Privilege.INSERT, scope);
+        yield Optional.of(runPlanner(scope, planner -> table.planInsert(planner, insert, parameters)));
       }
       default -> Optional.empty();
     };

@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the scans of every kind of source.
+ * Passes each scan to the planner of its kind of source. See docs/connectors.md.
  *
  * @param sizeFactor multiplies the estimates, so that tests get distributed plans for small tables
  */
@@ -43,11 +43,24 @@ record SourceScanPlanner(
 
   private static final long MIN_SERIES_SPLIT_ROWS = 65_536;
   private static final long MAX_SERIES_SPLITS = 4096;
-  private static final int MAX_FILES_PER_TASK = 512;
+
+  private ScanPlanner getPlanner(ScanSource source) {
+    return switch (source) {
+      case ScanSource.IcebergTable _ -> new IcebergScanPlanner(files);
+      case ScanSource.IcebergDeletes(ScanSource.IcebergTable table, List<Integer> fieldIds) ->
+          SplitListPlanner.ofSplits(
+              () -> files.loadTable(table.metadataLocation()).getForeignDeletes().planSplits(fieldIds));
+      case ScanSource.ParquetFiles(String pattern) -> new ParquetScanPlanner(listings.openParquetFiles(pattern));
+      case ScanSource.TextFiles text -> SplitListPlanner.ofSplits(() -> planTextSplits(text));
+      case ScanSource.Kafka kafka ->
+          new SplitListPlanner(() -> ASSUMED_TOPIC_ROWS, () -> listings.planSourceSplits(kafka.definition(), streams));
+      case ScanSource.Series series -> new SplitListPlanner(series::count, () -> planSeriesSplits(series));
+    };
+  }
 
   @Override
   public TableStatistics getStatistics(ScanSource source) {
-    TableStatistics actual = readStatistics(source);
+    TableStatistics actual = getPlanner(source).getStatistics(source);
     if (sizeFactor == 1) {
       return actual;
     }
@@ -66,45 +79,60 @@ record SourceScanPlanner(
   }
 
   @Override
+  public List<Split> planSplits(PlanNode.TableScan scan) {
+    return getPlanner(scan.source()).planSplits(scan);
+  }
+
+  @Override
+  public ScanInput planInput(PlanNode.TableScan scan) {
+    return getPlanner(scan.source()).planInput(scan);
+  }
+
+  @Override
   public List<RowBatch> getSample(ScanSource source, List<TableColumn> columns) {
-    return source instanceof ScanSource.IcebergTable table
-        ? files.getSamples().getSample(files.loadTable(table.metadataLocation()), columns)
-        : List.of();
+    return getPlanner(source).getSample(source, columns);
   }
 
   @Override
   public double estimateValueBytes(ScanSource source, TableColumn column) {
-    return source instanceof ScanSource.IcebergTable table
-        ? files.getSamples().estimateValueBytes(files.loadTable(table.metadataLocation()), column)
-        : 0;
+    return getPlanner(source).estimateValueBytes(source, column);
   }
 
   @Override
   public boolean isClustered(PlanNode.TableScan scan, Column key) {
-    return scan.source() instanceof ScanSource.IcebergTable table
-        && files.loadTable(table.metadataLocation()).isClustered(scan, key);
+    return getPlanner(scan.source()).isClustered(scan, key);
+  }
+
+  @Override
+  public boolean readsManyFiles(PlanNode.TableScan scan) {
+    return getPlanner(scan.source()).readsManyFiles(scan);
+  }
+
+  @Override
+  public OptionalLong findRowCount(PlanNode.TableScan scan) {
+    return getPlanner(scan.source()).findRowCount(scan);
+  }
+
+  @Override
+  public OptionalLong findThreshold(PlanNode.TableScan scan, SortKey key, long rowCount) {
+    return getPlanner(scan.source()).findThreshold(scan, key, rowCount);
   }
 
   @Override
   public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
-    return scan.source() instanceof ScanSource.IcebergTable table
-        ? scaleRowCounts(files.loadTable(table.metadataLocation()).listKeyBounds(scan, key))
-        : List.of();
+    return scaleRowCounts(getPlanner(scan.source()).listKeyBounds(scan, key));
   }
 
   @Override
   public List<KeyBounds> listFileBounds(PlanNode.TableScan scan, Column key) {
-    return scan.source() instanceof ScanSource.ParquetFiles(String pattern)
-        ? listings.openParquetFiles(pattern).listFileBounds(scan, key)
-        : listKeyBounds(scan, key);
+    return scan.source() instanceof ScanSource.IcebergTable
+        ? listKeyBounds(scan, key)
+        : getPlanner(scan.source()).listFileBounds(scan, key);
   }
 
   @Override
   public @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
-    FileBuckets buckets =
-        scan.source() instanceof ScanSource.IcebergTable table
-            ? files.loadTable(table.metadataLocation()).findFileBuckets(scan, key)
-            : null;
+    FileBuckets buckets = getPlanner(scan.source()).findFileBuckets(scan, key);
     return buckets == null
         ? null
         : new FileBuckets(buckets.bucketCount(), scaleRowCounts(buckets.files()));
@@ -122,70 +150,18 @@ record SourceScanPlanner(
     return LongMath.saturatedMultiply(count, sizeFactor);
   }
 
-  private List<FileSplit> planTextSplits(ScanSource.TextFiles source) {
-    return TextFilePlanner.planSplits(
-        source,
-        listings,
-        membership.getLiveWorkers().stream().mapToInt(LiveWorker::coreCount).sum());
+  private List<Split> planTextSplits(ScanSource.TextFiles source) {
+    int coreCount = membership.getLiveWorkers().stream().mapToInt(LiveWorker::coreCount).sum();
+    return TextFilePlanner.planSplits(source, listings, coreCount).stream().<Split>map(Split.File::new).toList();
   }
 
-  private TableStatistics readStatistics(ScanSource source) {
-    return switch (source) {
-      case ScanSource.IcebergTable _ -> files.getStatistics(source);
-      case ScanSource.ParquetFiles(String pattern) ->
-          listings.openParquetFiles(pattern).getStatistics();
-      case ScanSource.TextFiles text ->
-          new TableStatistics(
-              planTextSplits(text).stream().mapToLong(FileSplit::rowCount).sum(), Map.of());
-      case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
-      case ScanSource.Series series -> new TableStatistics(series.count(), Map.of());
-    };
-  }
-
-  @Override
-  public boolean readsManyFiles(PlanNode.TableScan scan) {
-    return scan.source() instanceof ScanSource.IcebergTable table
-        && files.loadTable(table.metadataLocation()).countDataFiles() > MAX_FILES_PER_TASK
-        && files.planInput(scan).countSplits() > MAX_FILES_PER_TASK;
-  }
-
-  @Override
-  public OptionalLong findRowCount(PlanNode.TableScan scan) {
-    return files.findRowCount(scan);
-  }
-
-  @Override
-  public OptionalLong findThreshold(PlanNode.TableScan scan, SortKey key, long rowCount) {
-    return files.findThreshold(scan, key, rowCount);
-  }
-
-  @Override
-  public ScanInput planInput(PlanNode.TableScan scan) {
-    return scan.source() instanceof ScanSource.IcebergTable
-        ? files.planInput(scan)
-        : ScanInput.ofSplits(planSplits(scan));
-  }
-
-  @Override
-  public List<Split> planSplits(PlanNode.TableScan scan) {
-    return switch (scan.source()) {
-      case ScanSource.IcebergTable _ -> files.planSplits(scan);
-      case ScanSource.ParquetFiles(String pattern) ->
-          listings.openParquetFiles(pattern).planSplits(scan);
-      case ScanSource.TextFiles text ->
-          planTextSplits(text).stream().<Split>map(Split.File::new).toList();
-      case ScanSource.Kafka kafka -> listings.planSourceSplits(kafka.definition(), streams);
-      case ScanSource.Series series -> {
-        long splitRows =
-            Math.max(
-                Math.ceilDiv(MIN_SERIES_SPLIT_ROWS, sizeFactor),
-                Math.ceilDiv(series.count(), MAX_SERIES_SPLITS));
-        yield LongStream.range(0, Math.ceilDiv(series.count(), splitRows))
-            .<Split>mapToObj(i ->
-                new Split.Series(
-                    i * splitRows, Math.min(splitRows, series.count() - i * splitRows)))
-            .toList();
-      }
-    };
+  private List<Split> planSeriesSplits(ScanSource.Series series) {
+    long splitRows =
+        Math.max(
+            Math.ceilDiv(MIN_SERIES_SPLIT_ROWS, sizeFactor),
+            Math.ceilDiv(series.count(), MAX_SERIES_SPLITS));
+    return LongStream.range(0, Math.ceilDiv(series.count(), splitRows))
+        .<Split>mapToObj(i -> new Split.Series(i * splitRows, Math.min(splitRows, series.count() - i * splitRows)))
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.master.statement.foreign.ForeignCatalogs;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.FileLocations;
@@ -88,7 +89,7 @@ public record StatementScope(
         noticeSink,
         null,
         null,
-        new FileListings(services.context().tableStore()),
+        new FileListings(services.context().tableStore(), new ForeignCatalogs()),
         null);
   }
 
@@ -148,9 +149,8 @@ public record StatementScope(
   public StatementScope withTransaction(MetadataTransaction view) {
     return view == transaction
         ? this
-        : new StatementScope(services, view, userName, settings, startTime, scheduledTime, _ -> {})
-            .withStatementTime(statementTime)
-            .withTemporaryAccess(temporaryAccess);
+        : new StatementScope(services, view, userName, settings, startTime, statementTime, scheduledTime, _ -> {}, null, temporaryAccess,
+            new FileListings(services.context().tableStore(), getForeignCatalogs()), null);
   }
 
   public StatementScope withSetting(String name, String value) {
@@ -189,6 +189,10 @@ public record StatementScope(
   /** See {@link Role#id}. */
   public @Nullable String getRoleId() {
     return Role.findId(transaction, userName);
+  }
+
+  public ForeignCatalogs getForeignCatalogs() {
+    return fileListings.getForeignCatalogs();
   }
 
   public AccessControl getAccessControl() {

@@ -1,0 +1,226 @@
+package io.crossdock.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import io.crossdock.plan.table.WrittenFile;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.util.TreeMap;
+import com.google.common.base.Throwables;
+import io.crossdock.vector.SqlState;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.vector.QueryException;
+import java.util.Optional;
+import java.util.Objects;
+import java.util.Map;
+import java.util.List;
+import java.io.IOException;
+import com.google.common.hash.Hashing;
+import java.util.HashMap;
+import java.util.function.Function;
+import java.time.Duration;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
+import org.apache.iceberg.catalog.SupportsNamespaces;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.CommitStateUnknownException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.apache.iceberg.rest.RESTUtil;
+
+/** Another system's Iceberg REST catalog. Thread-safe; every method blocks. */
+public final class RestCatalogClient {
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+  private static final Map<String, String> FIXED_PROPERTIES =
+      Map.of(
+          "rest.client.connection-timeout-ms", "10000",
+          "rest.client.socket-timeout-ms", "60000",
+          "rest.client.max-retries", "3",
+          "rest-metrics-reporting-enabled", "false");
+
+  private record Key(MetadataFiles files, String name, Map<String, String> properties) {}
+
+  /** A session has the catalog's configuration, its connections, and a token that it refreshes. */
+  private static final Cache<Key, RESTSessionCatalog> SESSIONS =
+      Caffeine.newBuilder()
+          .expireAfterAccess(IDLE_TIMEOUT)
+          .scheduler(Scheduler.systemScheduler())
+          .<Key, RESTSessionCatalog>removalListener((_, session, _) -> closeSession(requireNonNull(session)))
+          .build();
+
+  private final TableStore store;
+  private final Key key;
+
+  /** {@code properties} are those of Iceberg's REST client, with plaintext credentials. */
+  public RestCatalogClient(TableStore store, String name, Map<String, String> properties) {
+    this.store = store;
+    key = new Key(store.getMetadataFiles(), name, Map.copyOf(properties));
+  }
+
+  /** Returns the {@link ScanSource.IcebergTable#metadataLocation} of the current version. */
+  public Optional<String> findVersion(String namespace, String name) {
+    return callCatalog(catalog -> {
+      try {
+        TableMetadata metadata = getMetadata(catalog.loadTable(toIdentifier(namespace, name)));
+        return Optional.of(
+            "%s%x:%s"
+                .formatted(
+                    ScanSource.IcebergTable.FOREIGN_PREFIX,
+                    Hashing.murmur3_128().hashUnencodedChars(metadata.uuid() + "@" + metadata.lastUpdatedMillis()).asLong(),
+                    metadata.metadataFileLocation()));
+      } catch (NoSuchTableException | NoSuchNamespaceException _) {
+        return Optional.empty();
+      }
+    });
+  }
+
+  /** Returns the names of the tables by namespace, whose levels are separated by dots. */
+  public Map<String, List<String>> listTables() {
+    return callCatalog(catalog -> {
+      Map<String, List<String>> names = new TreeMap<>();
+      collectTables(catalog, Namespace.empty(), names);
+      return names;
+    });
+  }
+
+  private static void collectTables(Catalog catalog, Namespace parent, Map<String, List<String>> names) {
+    for (Namespace namespace : ((SupportsNamespaces) catalog).listNamespaces(parent)) {
+      if (namespace.length() > parent.length() && !names.containsKey(namespace.toString())) {
+        names.put(namespace.toString(), catalog.listTables(namespace).stream().map(TableIdentifier::name).toList());
+        collectTables(catalog, namespace, names);
+      }
+    }
+  }
+
+  /**
+   * Commits {@code files}, which were written for {@code version}, as one snapshot. Throws 40003 if
+   * the outcome is unknown; after any other error, the table has none of them.
+   */
+  public void appendFiles(String namespace, String name, IcebergTable version, List<WrittenFile> files) {
+    TableChange change = new TableChange(files, List.of(), List.of(), false, false, Map.of());
+    store.checkFilesVisible(change);
+    List<DataFile> dataFiles = new SnapshotWriter(version).convertFiles(change);
+    var _ =
+        callCatalog(catalog -> {
+          Table table = catalog.loadTable(toIdentifier(namespace, name));
+          if (!Objects.equals(getMetadata(table).uuid(), version.getMetadata().uuid())
+              || table.schema().schemaId() != version.getMetadata().currentSchemaId()) {
+            throw new CommitFailedException("the table was replaced, or its columns were changed");
+          }
+          AppendFiles append = table.newAppend();
+          dataFiles.forEach(append::appendFile);
+          SnapshotWriter.commitUpdate(append);
+          return true;
+        });
+  }
+
+  private static TableMetadata getMetadata(Table table) {
+    return ((HasTableOperations) table).operations().current();
+  }
+
+  private static TableIdentifier toIdentifier(String namespace, String name) {
+    return TableIdentifier.of(Namespace.of(namespace.split("\\.", -1)), name);
+  }
+
+  private <T> T callCatalog(Function<Catalog, T> call) {
+    try {
+      return call.apply(SESSIONS.get(key, _ -> openSession()).asCatalog(SessionContext.createEmpty()));
+    } catch (QueryException failure) {
+      throw failure;
+    } catch (RuntimeException failure) {
+      if (failure instanceof NotAuthorizedException) {
+        // The next statement logs in again.
+        SESSIONS.invalidate(key);
+      }
+      throw translateFailure(failure);
+    }
+  }
+
+  /** The result has no cause, because a server's message can quote the credentials. */
+  private QueryException translateFailure(RuntimeException failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    String message = failure.getMessage() + (cause.equals(failure) ? "" : ": " + cause);
+    for (String property : List.of("credential", "token")) {
+      String secret = key.properties().getOrDefault(property, "");
+      secret = secret.substring(secret.indexOf(':') + 1);
+      if (!secret.isEmpty()) {
+        message = message.replace(secret, "...").replace(URLEncoder.encode(secret, UTF_8), "...");
+      }
+    }
+    return switch (failure) {
+      case CommitStateUnknownException _ ->
+          new QueryException(
+              SqlState.STATEMENT_COMPLETION_UNKNOWN,
+              "catalog \"%s\" may or may not have committed the rows: %s".formatted(key.name(), message));
+      case CommitFailedException _ ->
+          new QueryException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not commit to catalog \"%s\": %s".formatted(key.name(), message));
+      default ->
+          new QueryException(SqlState.SYSTEM_ERROR, "catalog \"%s\" failed: %s".formatted(key.name(), message));
+    };
+  }
+
+  private RESTSessionCatalog openSession() {
+    RESTSessionCatalog session =
+        new RESTSessionCatalog(
+            config -> HTTPClient.builder(config).uri(config.get(CatalogProperties.URI)).withHeaders(RESTUtil.configHeaders(config)).build(),
+            (_, _) -> new DurableFileIo(store));
+    Map<String, String> properties = new HashMap<>(FIXED_PROPERTIES);
+    properties.putAll(key.properties());
+    try {
+      session.initialize(key.name(), properties);
+    } catch (RuntimeException failure) {
+      closeSession(session);
+      throw failure;
+    }
+    return session;
+  }
+
+  private static void closeSession(RESTSessionCatalog session) {
+    try {
+      session.close();
+    } catch (IOException _) {
+      // Only idle connections remain.
+    }
+  }
+
+  /** Writes each manifest at once, because the catalog's commit follows without a flush. */
+  private static final class DurableFileIo extends StagedFileIo {
+    private final transient TableStore store;
+
+    DurableFileIo(TableStore store) {
+      super(store.getMetadataFiles());
+      this.store = store;
+    }
+
+    @Override
+    void stageFile(String location, byte[] bytes) {
+      store.getMetadataFiles().writeFiles(Map.of(location, bytes));
+    }
+
+    /** Iceberg deletes the manifests of its failed attempts. */
+    @Override
+    public void deleteFile(String location) {
+      try {
+        store.getBlobStore().delete(location);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.crossdock.master.statement.foreign;
+import java.util.Set;
+import io.crossdock.vector.QueryException;
+import io.crossdock.scheduler.MasterContext;
+import java.util.Map;
+import io.crossdock.metastore.catalog.CatalogDefinition;
+
+
+/** A kind of system that CREATE CATALOG can name. See docs/connectors.md. */
+public interface CatalogConnector {
+  /** The options that take a text. */
+  Set<String> listOptionNames();
+
+  /** The options that take only {@code SECRET name}. */
+  Set<String> listSecretOptionNames();
+
+  /** Throws 22023 or 0A000 for an invalid value, without quoting it. Does not reach the system. */
+  void validateOptions(CatalogDefinition definition);
+
+  /** {@code ciphertexts} has the values of the secret options. Does not block. */
+  ForeignCatalog openCatalog(CatalogDefinition definition, Map<String, String> ciphertexts, MasterContext context);
+
+  static CatalogConnector getConnector(String name) {
+    return switch (name) {
+      case "iceberg" -> new IcebergConnector();
+      default -> throw QueryException.createUnsupported("the connector \"%s\"; the connector is iceberg".formatted(name));
+    };
+  }
+}

@@ -1,0 +1,17 @@
+package io.crossdock.master.statement.foreign;
+import java.util.Optional;
+import java.util.Map;
+import java.util.List;
+import io.crossdock.sql.ForeignName;
+
+
+/**
+ * One statement's access to another system. Every method can block. See docs/connectors.md.
+ */
+public interface ForeignCatalog {
+  /** Returns the table's current version. It is called once for each table of a statement. */
+  Optional<ForeignTable> findTable(ForeignName name);
+
+  /** Returns the names of the tables by schema. */
+  Map<String, List<String>> listTables();
+}

@@ -1,0 +1,99 @@
+package io.crossdock.master.statement.foreign;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.sql.Statement;
+import io.crossdock.vector.SqlState;
+import io.crossdock.master.statement.ddl.SecretStatements;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.sql.Relation;
+import io.crossdock.vector.QueryException;
+import java.util.Map;
+import java.util.List;
+import java.util.HashMap;
+import io.crossdock.sql.ForeignName;
+import java.util.concurrent.ExecutionException;
+import java.time.Duration;
+import io.crossdock.vector.DataType;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import io.crossdock.metastore.catalog.CatalogDefinition;
+import io.crossdock.vector.CancellationCheck;
+import java.util.ArrayList;
+import io.crossdock.metastore.access.AccessControl;
+
+
+/** The other systems of one statement. All its references to a table get one version. Thread-safe. */
+public final class ForeignCatalogs {
+  private static final Duration CANCELLATION_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final Map<String, ForeignCatalog> catalogs = new ConcurrentHashMap<>();
+  private final Map<ForeignName, ForeignTable> tables = new ConcurrentHashMap<>();
+
+  /** Returns what a query reads for {@code name}, after checking the user's privilege. */
+  public Relation resolveRelation(ForeignName name, StatementScope scope) {
+    return name.schema().equals("information_schema") && name.name().equals("tables")
+        ? listTables(name.catalog(), scope)
+        : getTable(name, Statement.Privilege.SELECT, scope).getRelation();
+  }
+
+  /** The check precedes every request, so a role learns nothing about other tables. */
+  public ForeignTable getTable(ForeignName name, Statement.Privilege privilege, StatementScope scope) {
+    ForeignCatalog catalog = getCatalog(name.catalog(), scope);
+    scope.getAccessControl().checkForeignTable(name, privilege);
+    return tables.computeIfAbsent(
+        name,
+        _ ->
+            callCancellably(() -> catalog.findTable(name))
+                .orElseThrow(() -> new QueryException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name))));
+  }
+
+  private Relation listTables(String catalogName, StatementScope scope) {
+    ForeignCatalog catalog = getCatalog(catalogName, scope);
+    AccessControl access = scope.getAccessControl();
+    access.checkCatalog(catalogName);
+    List<List<ScalarValue>> rows = new ArrayList<>();
+    callCancellably(catalog::listTables)
+        .forEach((schema, names) ->
+            names.stream()
+                .filter(name ->
+                    Stream.of(Statement.Privilege.SELECT, Statement.Privilege.INSERT)
+                        .anyMatch(privilege -> access.hasForeignPrivilege(new ForeignName(catalogName, schema, name), privilege)))
+                .forEach(name -> rows.add(Stream.of(catalogName, schema, name).<ScalarValue>map(ScalarValue::ofText).toList())));
+    return new Relation.Rows(
+        Stream.of("table_catalog", "table_schema", "table_name").map(name -> new DataType.Field(name, DataType.TEXT)).toList(),
+        rows);
+  }
+
+  private ForeignCatalog getCatalog(String name, StatementScope scope) {
+    CatalogDefinition definition = CatalogDefinition.getDefinition(scope.transaction(), name);
+    return catalogs.computeIfAbsent(
+        name,
+        _ -> {
+          Map<String, String> ciphertexts = new HashMap<>(definition.secretNames());
+          ciphertexts.replaceAll((_, secretName) -> SecretStatements.getSecret(scope.transaction(), secretName).ciphertext());
+          return CatalogConnector.getConnector(definition.connectorName()).openCatalog(definition, ciphertexts, scope.services().context());
+        });
+  }
+
+  /** Runs {@code call} on another thread, so that a silent system cannot delay a cancellation. */
+  static <T> T callCancellably(Supplier<T> call) {
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(call, Thread::startVirtualThread);
+    while (true) {
+      CancellationCheck.throwIfCancelled();
+      try {
+        return result.get(CANCELLATION_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        // The loop checks the cancellation again.
+      } catch (ExecutionException failure) {
+        throw QueryException.from(requireNonNull(failure.getCause()));
+      } catch (InterruptedException failure) {
+        Thread.currentThread().interrupt();
+        throw QueryException.from(failure);
+      }
+    }
+  }
+}

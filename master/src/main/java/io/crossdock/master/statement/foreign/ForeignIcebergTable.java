@@ -1,0 +1,107 @@
+package io.crossdock.master.statement.foreign;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteTarget;
+import java.util.UUID;
+import io.crossdock.sql.Statement;
+import io.crossdock.vector.SqlState;
+import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.catalog.RestCatalogClient;
+import io.crossdock.sql.Relation;
+import io.crossdock.vector.QueryException;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.sql.LogicalPlan;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.List;
+import io.crossdock.catalog.IcebergTable;
+import java.io.IOException;
+import io.crossdock.sql.ForeignName;
+import io.crossdock.metastore.transaction.ForeignCommit;
+import io.crossdock.catalog.FileLocations;
+import io.crossdock.plan.Expression;
+import io.crossdock.storage.BlobInfo;
+
+
+/** One version of a table of an Iceberg REST catalog. */
+final class ForeignIcebergTable implements ForeignTable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ForeignIcebergTable.class);
+
+  private final ForeignName name;
+  private final ScanSource.IcebergTable source;
+  private final IcebergTable version;
+  private final RestCatalogClient client;
+  private final MasterContext context;
+
+  ForeignIcebergTable(ForeignName name, String metadataLocation, RestCatalogClient client, MasterContext context) {
+    this.name = name;
+    this.client = client;
+    this.context = context;
+    source = new ScanSource.IcebergTable(name.toString(), metadataLocation);
+    version = context.tableStore().loadTable(metadataLocation);
+    checkOutsideWarehouse(version.getMetadataLocation());
+    checkOutsideWarehouse(version.getRootDirectory());
+  }
+
+  /** The cluster's own files have other grants, and are deleted without regard to this reader. */
+  private void checkOutsideWarehouse(String location) {
+    if (FileLocations.isInside(location, context.config().warehouseLocation())) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "table \"%s\" is inside the cluster's warehouse".formatted(name));
+    }
+  }
+
+  @Override
+  public Relation getRelation() {
+    return version.getForeignDeletes().listFieldIdLists().isEmpty()
+        ? new Relation.Scan(source, version.getColumns())
+        : new DeleteJoins(source, version).createView();
+  }
+
+  @Override
+  public LogicalPlan planInsert(SqlPlanner planner, Statement.InsertForeign insert, List<Expression.Literal> parameters) {
+    return planner.planInsert(insert.query(), version.getColumns(), insert.columnNames(), parameters);
+  }
+
+  @Override
+  public ForeignCommit writeRows(ForeignWrite write) {
+    WriteTarget target = version.createWriteTarget(UUID.randomUUID().toString());
+    checkOutsideWarehouse(target.directory());
+    List<WrittenFile> files;
+    try {
+      files = write.writeFiles(target);
+    } catch (RuntimeException failure) {
+      deleteFiles(target.directory());
+      throw failure;
+    }
+    return new ForeignCommit() {
+      @Override
+      public void commitWrite() {
+        try {
+          if (!files.isEmpty()) {
+            client.appendFiles(name.schema(), name.name(), version, files);
+          }
+        } catch (QueryException failure) {
+          // Only a conflict proves that no request of the commit has been applied.
+          if (failure.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
+            abortWrite();
+          }
+          throw failure;
+        }
+      }
+
+      @Override
+      public void abortWrite() {
+        deleteFiles(target.directory());
+      }
+    };
+  }
+
+  private void deleteFiles(String directory) {
+    try {
+      context.blobStore().deleteAll(context.blobStore().list(directory).stream().map(BlobInfo::location).toList());
+    } catch (IOException | RuntimeException failure) {
+      LOGGER.warn("Could not delete the uncommitted files in {}: {}", directory, failure.toString());
+    }
+  }
+}
