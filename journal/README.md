@@ -143,6 +143,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Files and tables of other systems](foreign-files.md)
 - [COPY and CSV files](text-files.md)
 - [One rule for CSV headers](csv-headers.md)
+- [Catalogs of other systems](foreign-catalogs.md)
 - [Avro defaults that arrive after their events](avro-evolution.md)
 - [Reading and writing one text file in parallel](parallel-text-files.md)
 

@@ -198,8 +198,12 @@ public final class IcebergTable {
     return new FileSelector(this, scan).findFileBuckets(key);
   }
 
-  /** Returns a target whose files go to the directory {@code writeId} among the table's data. */
+  /** Returns a target whose files go to the directory {@code data/<writeId>} of the table. */
   public WriteTarget createWriteTarget(String writeId) {
+    return createWriteTarget(getRootDirectory() + "/data", writeId);
+  }
+
+  public WriteTarget createWriteTarget(String dataDirectory, String writeId) {
     for (NestedField field : metadata.schema().columns()) {
       if (field.writeDefault() != null) {
         throw QueryException.createUnsupported(
@@ -207,13 +211,7 @@ public final class IcebergTable {
                 .formatted(field.name()));
       }
     }
-    String directory = getRootDirectory() + "/data";
-    if (isForeign) {
-      directory =
-          LocationUtil.stripTrailingSlash(
-              metadata.property(TableProperties.WRITE_DATA_LOCATION, directory));
-    }
-    return TableOptions.createWriteTarget(metadata, columns, directory + "/" + writeId);
+    return TableOptions.createWriteTarget(metadata, columns, dataDirectory + "/" + writeId);
   }
 
   /** Returns the highest sequence number that a file of this version can have. */

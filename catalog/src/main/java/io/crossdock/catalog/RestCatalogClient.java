@@ -1,5 +1,9 @@
 package io.crossdock.catalog;
 
+import org.apache.iceberg.exceptions.CleanableFailure;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.util.LocationUtil;
+import org.apache.iceberg.TableProperties;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import io.crossdock.plan.table.WrittenFile;
@@ -71,17 +75,24 @@ public final class RestCatalogClient {
     key = new Key(store.getMetadataFiles(), name, Map.copyOf(properties));
   }
 
-  /** Returns the {@link ScanSource.IcebergTable#metadataLocation} of the current version. */
-  public Optional<String> findVersion(String namespace, String name) {
+  /**
+   * The current version of a table.
+   *
+   * @param metadataLocation see {@link ScanSource.IcebergTable#FOREIGN_PREFIX}
+   * @param dataDirectory for new files. A catalog can give each load its own
+   */
+  public record Version(String metadataLocation, String dataDirectory) {}
+
+  public Optional<Version> findVersion(String namespace, String name) {
     return callCatalog(catalog -> {
       try {
         TableMetadata metadata = getMetadata(catalog.loadTable(toIdentifier(namespace, name)));
+        long versionId =
+            Hashing.murmur3_128().hashUnencodedChars(metadata.uuid() + "@" + metadata.lastUpdatedMillis()).asLong();
         return Optional.of(
-            "%s%x:%s"
-                .formatted(
-                    ScanSource.IcebergTable.FOREIGN_PREFIX,
-                    Hashing.murmur3_128().hashUnencodedChars(metadata.uuid() + "@" + metadata.lastUpdatedMillis()).asLong(),
-                    metadata.metadataFileLocation()));
+            new Version(
+                "%s%x:%s".formatted(ScanSource.IcebergTable.FOREIGN_PREFIX, versionId, metadata.metadataFileLocation()),
+                LocationUtil.stripTrailingSlash(metadata.property(TableProperties.WRITE_DATA_LOCATION, metadata.location() + "/data"))));
       } catch (NoSuchTableException | NoSuchNamespaceException _) {
         return Optional.empty();
       }
@@ -123,7 +134,12 @@ public final class RestCatalogClient {
           }
           AppendFiles append = table.newAppend();
           dataFiles.forEach(append::appendFile);
-          SnapshotWriter.commitUpdate(append);
+          try {
+            SnapshotWriter.commitUpdate(append);
+          } catch (RESTException failure) {
+            // Without a reply, the request can have been applied.
+            throw failure instanceof CleanableFailure ? failure : new CommitStateUnknownException(failure);
+          }
           return true;
         });
   }

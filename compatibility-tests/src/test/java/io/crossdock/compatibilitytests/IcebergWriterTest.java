@@ -1,5 +1,10 @@
 package io.crossdock.compatibilitytests;
 
+import io.crossdock.testing.TestCluster;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.sql.Connection;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.CommandResult;
@@ -120,6 +125,36 @@ class IcebergWriterTest {
                 "SELECT count(*), sum(hub_id) FROM public.archive WITH ('start-snapshot-id' = '%s')"
                     .formatted(snapshotId)))
         .containsExactly("8|36");
+  }
+
+  /** A second cluster logs in with OAuth 2, and reads and writes beside Spark. */
+  @Test
+  void anotherClusterFollowsAndAppendsToATable() throws Exception {
+    Map<String, String> owner = fixture.getCluster().getEnvironment();
+    fixture.executeSql(
+        "CREATE TABLE invoices WITH (partitioning = 'bucket(id, 2)', update_mode = 'merge-on-read') AS SELECT i::bigint AS id FROM generate_series(1, 10) t(i)");
+    try (TestCluster cluster = TestCluster.start("iceberg-reader", "--masters=1", "--workers=1", "--brokers=0");
+        Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE SECRET login AS '%s:%s'".formatted(owner.get("PGUSER"), owner.get("PGPASSWORD")));
+      statement.execute(
+          "CREATE CATALOG lake USING iceberg WITH (type = 'rest', uri = '%s/iceberg', credential = SECRET login)".formatted(owner.get("CROSSDOCK_HTTP_URL")));
+      String totals = "SELECT count(*), sum(id) FROM lake.public.invoices";
+      assertThat(queryRow(statement, totals)).isEqualTo("10|55");
+      statement.execute("INSERT INTO lake.public.invoices VALUES (100), (200)");
+      fixture.executeSql("DELETE FROM invoices WHERE id IN (1, 100)");
+      assertThat(runScript("spark", "INSERT INTO public.invoices VALUES (1000)", "SELECT count(*), sum(id) FROM public.invoices"))
+          .containsExactly("11|1254");
+      assertThat(queryRow(statement, totals)).isEqualTo("11|1254");
+      assertThat(queryRow(statement, "SELECT count(*) FROM lake.information_schema.tables WHERE table_name = 'invoices'")).isEqualTo("1");
+    }
+  }
+
+  private static String queryRow(Statement statement, String sql) throws SQLException {
+    try (ResultSet rows = statement.executeQuery(sql)) {
+      assertThat(rows.next()).isTrue();
+      return TestCluster.formatRow(rows);
+    }
   }
 
   private static HttpResponse<String> sendRequest(

@@ -95,6 +95,21 @@ public sealed interface ScanSource {
   }
 
   /**
+   * A relation of a PostgreSQL database.
+   *
+   * @param relationSql the quoted schema and name
+   * @param rowCount an estimate
+   * @param blockCount that of the largest partition; -1 for a view or foreign table, whose rows
+   *     have no position and can differ between two reads
+   */
+  record PostgresTable(String name, PostgresEndpoint endpoint, String relationSql, long rowCount, long blockCount)
+      implements ScanSource {
+    public boolean hasStoredRows() {
+      return blockCount >= 0;
+    }
+  }
+
+  /**
    * One INT or LONG column of {@code count} values: {@code start}, {@code start + step} and so on.
    */
   record Series(long start, long step, long count) implements ScanSource {}

@@ -74,6 +74,14 @@ public sealed interface Split {
     }
   }
 
+  /**
+   * The rows of a PostgreSQL relation in the blocks from {@code startBlock} to before {@code
+   * endBlock}, which is null for the last split.
+   *
+   * @param snapshotId valid while the statement's master keeps the exporting transaction open
+   */
+  record Postgres(String snapshotId, int index, long startBlock, @Nullable Long endBlock, long rowCount) implements Split {}
+
   /** {@code count} values of a series, from the value at {@code firstIndex}. */
   record Series(long firstIndex, long count) implements Split {}
 
@@ -82,6 +90,7 @@ public sealed interface Split {
     return switch (this) {
       case File(FileSplit file) -> file.getPlacementHash();
       case Kafka kafka -> kafka.partitionId();
+      case Postgres postgres -> postgres.index();
       case Series series -> series.firstIndex() / Math.max(1, series.count());
     };
   }
@@ -90,6 +99,7 @@ public sealed interface Split {
     return switch (this) {
       case File(FileSplit file) -> file.rowCount();
       case Kafka kafka -> kafka.endOffset() - kafka.startOffset();
+      case Postgres postgres -> postgres.rowCount();
       case Series series -> series.count();
     };
   }

@@ -63,6 +63,15 @@ public final class PostgresServer implements AutoCloseable {
     }
   }
 
+  public int getPort() {
+    return port;
+  }
+
+  /** Returns that of the superuser "postgres". */
+  public String getPassword() {
+    return password;
+  }
+
   public Connection openConnection() throws SQLException {
     return openConnection("crossdock");
   }

@@ -277,6 +277,7 @@ final class RunExecution {
       transaction.getStatementPin().widen();
       transaction.refreshView();
     } else {
+      scope.getForeignCatalogs().closeWith(transaction.getStatementPin());
       Optional<WritePlan> plan =
           run.planLocation() == null
               ? createPlan(parsed, scope.suspendCompaction(parsed.statement(), transaction))

@@ -96,6 +96,7 @@ public final class StatementExecutor {
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation) {
+    scope.getForeignCatalogs().closeWith(transaction.getStatementPin());
     return runPlanning(
         parsed, scope, cancellation, () -> startStatement(parsed, parameters, scope, cancellation));
   }

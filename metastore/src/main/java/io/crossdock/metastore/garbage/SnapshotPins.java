@@ -1,5 +1,7 @@
 package io.crossdock.metastore.garbage;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ticker;
@@ -72,6 +74,7 @@ public final class SnapshotPins {
   /** Protects the files of every snapshot that is obtained after the pin was acquired. */
   public final class Pin implements AutoCloseable {
     private final Set<String> metadataLocations = new HashSet<>();
+    private final Queue<Runnable> closeActions = new ConcurrentLinkedQueue<>();
     private long index = log.getLocalSnapshot().getIndex();
 
     private final MetadataSnapshot snapshot = log.getLocalSnapshot();
@@ -221,10 +224,18 @@ public final class SnapshotPins {
       }
     }
 
+    /** Runs {@code action}, which must not block, when this pin is closed. */
+    public void addCloseAction(Runnable action) {
+      closeActions.add(action);
+    }
+
     @Override
     public void close() {
       synchronized (SnapshotPins.this) {
         pins.remove(this);
+      }
+      for (Runnable action = closeActions.poll(); action != null; action = closeActions.poll()) {
+        action.run();
       }
     }
   }

@@ -179,6 +179,7 @@ public final class PlanPrinter {
       case ScanSource.ParquetFiles files -> "read_parquet('" + files.pattern() + "')";
       case ScanSource.TextFiles files ->
           "%s files '%s'".formatted(files.format().kind(), files.pattern());
+      case ScanSource.PostgresTable table -> table.name();
       case ScanSource.Kafka kafka -> kafka.definition().name();
       case ScanSource.Series series -> "generate_series of " + series.count();
     };

@@ -1,5 +1,6 @@
 package io.crossdock.worker.context;
 
+import io.crossdock.connectors.postgres.PostgresConnector;
 import io.crossdock.connectors.Connector;
 import io.crossdock.connectors.SeriesConnector;
 import io.crossdock.connectors.cache.BlobCache;
@@ -35,6 +36,7 @@ public final class Connectors {
   private final ParquetConnector parquet;
   private final Connector text;
   private final Connector kafka;
+  private final Connector postgres;
   private final Connector series = new SeriesConnector();
   private final BlobCache diskCache;
 
@@ -48,6 +50,7 @@ public final class Connectors {
       boolean isColumnCacheEnabled) {
     text = new TextConnector(blobStore, ioScheduler);
     kafka = new KafkaConnector(cipher);
+    postgres = new PostgresConnector(cipher, ioScheduler);
     this.diskCache = diskCache;
     parquet =
         new ParquetConnector(
@@ -72,6 +75,7 @@ public final class Connectors {
       case ScanSource.IcebergTable _, ScanSource.IcebergDeletes _, ScanSource.ParquetFiles _ -> parquet;
       case ScanSource.TextFiles _ -> text;
       case ScanSource.Kafka _ -> kafka;
+      case ScanSource.PostgresTable _ -> postgres;
       case ScanSource.Series _ -> series;
     };
   }

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.dml;
 
+import java.time.ZoneOffset;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -163,6 +164,12 @@ public final class CopyExport {
       export.writeBatch(batch);
     }
     return export.finishFile();
+  }
+
+  /** Writes COPY's default text format, in UTC, and returns the row count. */
+  public static long writeText(StatementResult result, OutputStream output) throws IOException {
+    RowFormatter formatter = new RowFormatter(CopyStatements.parseFormat(Map.of()), ZoneOffset.UTC);
+    return writeLines(result, formatter, false, output::write);
   }
 
   private static long writeLines(

@@ -23,7 +23,8 @@ public interface CatalogConnector {
   static CatalogConnector getConnector(String name) {
     return switch (name) {
       case "iceberg" -> new IcebergConnector();
-      default -> throw QueryException.createUnsupported("the connector \"%s\"; the connector is iceberg".formatted(name));
+      case "postgresql" -> new PostgresConnector();
+      default -> throw QueryException.createUnsupported("the connector \"%s\"; the connectors are iceberg and postgresql".formatted(name));
     };
   }
 }

@@ -14,4 +14,7 @@ public interface ForeignCatalog {
 
   /** Returns the names of the tables by schema. */
   Map<String, List<String>> listTables();
+
+  /** Releases what the statement holds in the system. Does not block or fail. */
+  default void close() {}
 }

@@ -1,4 +1,7 @@
 package io.crossdock.master.statement.foreign;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.metastore.garbage.SnapshotPins;
 import static java.util.Objects.requireNonNull;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +35,23 @@ public final class ForeignCatalogs {
 
   private final Map<String, ForeignCatalog> catalogs = new ConcurrentHashMap<>();
   private final Map<ForeignName, ForeignTable> tables = new ConcurrentHashMap<>();
+
+  private volatile boolean hasOwner;
+
+  /** Closes the catalogs with {@code statementPin}, so that they can hold snapshots until then. */
+  public void closeWith(SnapshotPins.Pin statementPin) {
+    hasOwner = true;
+    statementPin.addCloseAction(() -> catalogs.values().forEach(ForeignCatalog::close));
+  }
+
+  /** Returns the splits of {@code source}, which this statement has resolved. Blocks. */
+  public List<Split> planSplits(ScanSource.PostgresTable source) {
+    if (!hasOwner) {
+      throw QueryException.createUnsupported("a PostgreSQL table in this kind of statement");
+    }
+    PostgresDatabase database = (PostgresDatabase) requireNonNull(catalogs.get(source.endpoint().catalogName()));
+    return callCancellably(() -> database.planSplits(source));
+  }
 
   /** Returns what a query reads for {@code name}, after checking the user's privilege. */
   public Relation resolveRelation(ForeignName name, StatementScope scope) {

@@ -30,15 +30,17 @@ final class ForeignIcebergTable implements ForeignTable {
   private final ForeignName name;
   private final ScanSource.IcebergTable source;
   private final IcebergTable version;
+  private final String dataDirectory;
   private final RestCatalogClient client;
   private final MasterContext context;
 
-  ForeignIcebergTable(ForeignName name, String metadataLocation, RestCatalogClient client, MasterContext context) {
+  ForeignIcebergTable(ForeignName name, RestCatalogClient.Version loaded, RestCatalogClient client, MasterContext context) {
     this.name = name;
     this.client = client;
     this.context = context;
-    source = new ScanSource.IcebergTable(name.toString(), metadataLocation);
-    version = context.tableStore().loadTable(metadataLocation);
+    source = new ScanSource.IcebergTable(name.toString(), loaded.metadataLocation());
+    dataDirectory = loaded.dataDirectory();
+    version = context.tableStore().loadTable(loaded.metadataLocation());
     checkOutsideWarehouse(version.getMetadataLocation());
     checkOutsideWarehouse(version.getRootDirectory());
   }
@@ -65,7 +67,7 @@ final class ForeignIcebergTable implements ForeignTable {
 
   @Override
   public ForeignCommit writeRows(ForeignWrite write) {
-    WriteTarget target = version.createWriteTarget(UUID.randomUUID().toString());
+    WriteTarget target = version.createWriteTarget(dataDirectory, UUID.randomUUID().toString());
     checkOutsideWarehouse(target.directory());
     List<WrittenFile> files;
     try {
@@ -82,8 +84,7 @@ final class ForeignIcebergTable implements ForeignTable {
             client.appendFiles(name.schema(), name.name(), version, files);
           }
         } catch (QueryException failure) {
-          // Only a conflict proves that no request of the commit has been applied.
-          if (failure.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
+          if (failure.getSqlState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
             abortWrite();
           }
           throw failure;

@@ -1,4 +1,8 @@
 package io.crossdock.master.statement.foreign;
+import io.crossdock.master.statement.dml.CopyExport;
+import io.crossdock.master.statement.query.QueryResult;
+import java.io.IOException;
+import java.io.OutputStream;
 import io.crossdock.master.statement.query.Replanner;
 import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.plan.table.WrittenFile;
@@ -42,6 +46,25 @@ public final class ForeignWrite {
 
   Statement.InsertForeign getInsert() {
     return insert;
+  }
+
+  /** Passes the rows to {@code output} in the text format of COPY, each exactly once. */
+  void sendRows(OutputStream output) throws IOException {
+    Replanner replanner = new Replanner();
+    DistributedPlan plan = replanner.distribute(query, query.logical().root(), scope, next -> QueryResult.resolveSplits(next, scope));
+    transaction.getStatementPin().narrowTo(plan.listScannedVersions());
+    try (QueryResult result = QueryResult.startQuery(sql, query.getColumns(), plan, replanner, WorkloadClass.BATCH, scope, cancellation)) {
+      rowCount = CopyExport.writeText(result, output);
+    }
+  }
+
+  /** Runs {@code action} if the statement is cancelled. */
+  void addCancellationListener(Runnable action) {
+    cancellation.addListener(_ -> action.run());
+  }
+
+  void throwIfCancelled() {
+    cancellation.throwIfCancelled();
   }
 
   /** Lets the workers write Parquet files. Failed attempts can leave others in the directory. */

@@ -61,7 +61,7 @@ final class IcebergConnector implements CatalogConnector {
     return new ForeignCatalog() {
       @Override
       public Optional<ForeignTable> findTable(ForeignName name) {
-        return client.findVersion(name.schema(), name.name()).map(location -> new ForeignIcebergTable(name, location, client, context));
+        return client.findVersion(name.schema(), name.name()).map(version -> new ForeignIcebergTable(name, version, client, context));
       }
 
       @Override

@@ -54,6 +54,8 @@ record SourceScanPlanner(
       case ScanSource.TextFiles text -> SplitListPlanner.ofSplits(() -> planTextSplits(text));
       case ScanSource.Kafka kafka ->
           new SplitListPlanner(() -> ASSUMED_TOPIC_ROWS, () -> listings.planSourceSplits(kafka.definition(), streams));
+      case ScanSource.PostgresTable table ->
+          new SplitListPlanner(table::rowCount, () -> listings.getForeignCatalogs().planSplits(table));
       case ScanSource.Series series -> new SplitListPlanner(series::count, () -> planSeriesSplits(series));
     };
   }

@@ -26,6 +26,8 @@ public final class Determinism {
           case Aggregate aggregate ->
               aggregate.calls().stream()
                   .anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
+          case TableScan scan when scan.source() instanceof ScanSource.PostgresTable table ->
+              !table.hasStoredRows();
           // The scan of a compacted partition extends to its end at that time.
           case TableScan scan ->
               scan.source() instanceof ScanSource.Kafka(SourceDefinition source, _)

@@ -1,0 +1,2 @@
+/** Reads the tables of PostgreSQL catalogs. */
+package io.crossdock.connectors.postgres;

@@ -1,0 +1,103 @@
+package io.crossdock.master.statement.foreign;
+
+import com.google.common.base.Throwables;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.Statement;
+import io.crossdock.vector.SqlState;
+import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.plan.ScanSource;
+import java.sql.SQLException;
+import io.crossdock.sql.Relation;
+import io.crossdock.vector.QueryException;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.plan.PostgresEndpoint;
+import io.crossdock.sql.LogicalPlan;
+import java.util.List;
+import java.io.IOException;
+import io.crossdock.metastore.transaction.ForeignCommit;
+import io.crossdock.plan.Expression;
+import java.sql.Connection;
+import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyOutputStream;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A relation of a PostgreSQL database. The master writes it with one COPY, in one transaction. */
+record ForeignPostgresTable(ScanSource.PostgresTable source, List<TableColumn> columns, PostgresDatabase database) implements ForeignTable {
+  @Override
+  public Relation getRelation() {
+    database.addReadRelation(source);
+    return new Relation.Scan(source, columns);
+  }
+
+  /** The plan has only the listed columns, so that PostgreSQL gives the others their defaults. */
+  @Override
+  public LogicalPlan planInsert(SqlPlanner planner, Statement.InsertForeign insert, List<Expression.Literal> parameters) {
+    List<TableColumn> written = listWrittenColumns(insert);
+    List<String> names = insert.columnNames().isEmpty() ? written.stream().map(TableColumn::name).toList() : insert.columnNames();
+    return planner.planInsert(insert.query(), written, names, parameters);
+  }
+
+  private List<TableColumn> listWrittenColumns(Statement.InsertForeign insert) {
+    return columns.stream().filter(column -> insert.columnNames().isEmpty() || insert.columnNames().contains(column.name())).toList();
+  }
+
+  @Override
+  public ForeignCommit writeRows(ForeignWrite write) {
+    Connection connection = database.openConnection();
+    AtomicBoolean isWriting = new AtomicBoolean(true);
+    write.addCancellationListener(() -> {
+      if (isWriting.getAndSet(false)) {
+        PostgresEndpoint.abortConnection(connection);
+      }
+    });
+    try {
+      copyRows(connection, write);
+      isWriting.set(false);
+      write.throwIfCancelled();
+    } catch (SQLException | IOException | RuntimeException failure) {
+      PostgresEndpoint.abortConnection(connection);
+      write.throwIfCancelled();
+      throw Throwables.getCausalChain(failure).stream()
+          .filter(cause -> !(failure instanceof QueryException) && cause instanceof SQLException)
+          .map(cause -> source.endpoint().translateFailure((SQLException) cause))
+          .findFirst()
+          .orElseGet(() -> QueryException.from(failure));
+    }
+    return new ForeignCommit() {
+      @Override
+      public void commitWrite() {
+        commitTransaction(connection);
+      }
+
+      @Override
+      public void abortWrite() {
+        PostgresEndpoint.abortConnection(connection);
+      }
+    };
+  }
+
+  private void copyRows(Connection connection, ForeignWrite write) throws SQLException, IOException {
+    String sql =
+        listWrittenColumns(write.getInsert()).stream()
+            .map(column -> QualifiedName.quoteIdentifier(column.name()))
+            .collect(Collectors.joining(", ", "COPY " + source.relationSql() + " (", ") FROM STDIN"));
+    // Closing the stream after a failure would end the COPY normally.
+    PGCopyOutputStream output = new PGCopyOutputStream(connection.unwrap(PGConnection.class), sql);
+    write.sendRows(output);
+    output.endCopy();
+  }
+
+  private void commitTransaction(Connection connection) {
+    try {
+      connection.commit();
+    } catch (SQLException failure) {
+      QueryException error = source.endpoint().translateFailure(failure);
+      throw error.getSqlState() == SqlState.IO_ERROR
+          ? new QueryException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the rows may or may not be committed: " + error.getMessage(), failure)
+          : error;
+    } finally {
+      PostgresEndpoint.abortConnection(connection);
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.crossdock.sqltests;
+
+import io.crossdock.testing.PostgresServer;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import io.crossdock.master.session.Session;
+import java.sql.SQLException;
+import java.sql.ResultSet;
+import java.nio.file.Path;
+import java.util.List;
+import java.io.IOException;
+import java.sql.Connection;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeAll;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AfterAll;
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static io.crossdock.master.InProcessCluster.readRows;
+import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.crossdock.master.InProcessCluster;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Reads and writes a real PostgreSQL server. */
+@Timeout(300)
+class ForeignPostgresTest {
+  @TempDir static Path directory;
+  private static PostgresServer server;
+  private static Connection postgres;
+  private static InProcessCluster cluster;
+  private static Session session;
+
+  @BeforeAll
+  static void startServers() throws IOException, SQLException {
+    server = new PostgresServer();
+    postgres = server.openConnection();
+    cluster = new InProcessCluster(directory, 1, 2);
+    session = cluster.openSession("master-1");
+    runSql(session, "CREATE SECRET ops_password AS '%s'".formatted(server.getPassword()));
+    createCatalog("ops", "ops_password");
+    runPostgres(
+        """
+        CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE DOMAIN amount AS numeric(9, 2);
+        CREATE TABLE typed (id int, b bool, s smallint, l bigint, r real, d float8, n numeric, a amount, wide numeric(50, 2), "Na""me?" text COLLATE "C",
+          v varchar(5), c char(4), y bytea, u uuid, day date, t time, ts timestamp(3), tz timestamptz, i interval, j jsonb, ints int[], m mood, ip inet);
+        INSERT INTO typed VALUES (1, true, -3, 9007199254740993, 0.1, 'NaN', 1.50, 12.34, 5.25, E'a\\t\\\\''b', 'Ünï', 'ab', '\\x00ff',
+          'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '0044-03-15 BC', '10:00:00.5', '2026-03-15 10:00:00.123', '2026-03-15 10:00+02', '1 mon -2 days 3 s',
+          '{"k": [1]}', '{1,NULL}', 'glad', '10.0.0.1');
+        INSERT INTO typed (id, d, "Na""me?", c, m) VALUES (2, 1e-300, 'B', '', 'sad'), (3, NULL, NULL, NULL, NULL)
+        """);
+  }
+
+  @AfterAll
+  static void stopServers() throws IOException, SQLException {
+    if (cluster != null) {
+      session.close();
+      cluster.close();
+      postgres.close();
+      server.close();
+    }
+  }
+
+  @Test
+  void copiesEachTypeInBothDirections() {
+    assertRows(
+        "SELECT l + 0, a * 2, wide, length(c), day::text, tz::text, j -> 'k', ints[1], m, y FROM ops.public.typed WHERE id = 1",
+        "9007199254740993|24.68|5.25|2|0044-03-15 BC|2026-03-15 08:00:00+00|[1]|1|glad|\\x00ff");
+    runPostgres("CREATE TABLE copied (LIKE typed)");
+    runSql(session, "INSERT INTO ops.public.copied TABLE ops.public.typed");
+    assertThat(runPostgres("SELECT copied::text FROM copied ORDER BY id")).isEqualTo(runPostgres("SELECT typed::text FROM typed ORDER BY id"));
+  }
+
+  /** The same condition on a copy in Crossdock is the oracle. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id >= 2 AND d < 1", "d > 1e300", "r = 0.1::real", "r = 0.1", "n = 1.5", "a IN (12.34, 12.345)", "a < 12.341", "s < 70000", "b", "NOT b", "id = 2 OR length(v) = 3",
+        "c = 'ab  '", "c = ''", "v = 'Ünï'", "v > 'Z'", "m < 'h'", "m = 'none'", "ip = 'x'", "day < '0001-01-01'", "tz = '2026-03-15 09:00+01'",
+        "ts < '2026-03-15 10:00:00.1234'", "u <> 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a12'", "l IS NULL", "NOT (s > 0 AND upper(v) = 'X')",
+        "id IS DISTINCT FROM 2", "id IN (SELECT i FROM generate_series(2, 9) g(i))", "\"Na\"\"me?\" IN ('B', 'x'' OR ''1')"
+      })
+  void aConditionHasTheResultOfALocalTable(String condition) {
+    runSql(session, "CREATE TABLE IF NOT EXISTS typed AS TABLE ops.public.typed");
+    assertThat(runSql(session, "SELECT id FROM ops.public.typed WHERE " + condition))
+        .containsExactlyInAnyOrderElementsOf(runSql(session, "SELECT id FROM typed WHERE " + condition));
+  }
+
+  @Test
+  void postgresEvaluatesOnlyTheSelectedColumnsAndRows() {
+    runPostgres("CREATE VIEW failing AS SELECT id, 6 / (id - 1) AS quotient FROM typed");
+    assertRows("SELECT count(*) FROM ops.public.failing", "3");
+    assertRows("SELECT quotient FROM ops.public.failing WHERE id > 1", "6", "3");
+    assertSqlState(session, "TABLE ops.public.failing", "22012");
+  }
+
+  /** Each transfer keeps the total, and moves its rows to other blocks. */
+  @Test
+  void parallelScansOfTwoTablesReadOneSnapshot() throws Exception {
+    runPostgres(
+        """
+        CREATE TABLE debits (id int PRIMARY KEY, amount int, padding text); CREATE TABLE credits (id int, amount int) PARTITION BY HASH (id);
+        CREATE TABLE credits_0 PARTITION OF credits FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+        CREATE TABLE credits_1 PARTITION OF credits FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+        INSERT INTO debits SELECT i, 0, repeat('x', 1000) FROM generate_series(1, 12000) i
+        """);
+    AtomicBoolean isReading = new AtomicBoolean(true);
+    CompletableFuture<Void> transfers =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int id = 1; isReading.get(); id = id % 12_000 + 1) {
+                runPostgres("UPDATE debits SET amount = amount - 1 WHERE id = %1$d; INSERT INTO credits VALUES (%1$d, 1)".formatted(id));
+              }
+            },
+            Thread::startVirtualThread);
+    try {
+      for (int run = 0; run < 5; run++) {
+        assertRows("SELECT count(*), sum(amount) + (SELECT coalesce(sum(amount), 0) FROM ops.public.credits) FROM ops.public.debits", "12000|0");
+      }
+    } finally {
+      isReading.set(false);
+      transfers.get();
+    }
+    waitUntilDisconnected();
+  }
+
+  @Test
+  void insertUsesTheDefaultsAndIsAtomic() {
+    runPostgres("CREATE TABLE scores (id serial, hub int UNIQUE, note text DEFAULT 'none')");
+    String insert = "INSERT INTO ops.public.scores (hub) SELECT i FROM generate_series(1, 20000) t(i)";
+    runSql(session, "BEGIN; %s; ROLLBACK".formatted(insert));
+    assertSqlState(session, insert + " UNION ALL SELECT 1", "23505");
+    assertSqlState(session, insert + " WHERE 1 / (i - 19000) < 2", "22012");
+    assertSqlState(session, insert + "; CREATE TABLE later (id int)", "25001");
+    assertSqlState(session, "INSERT INTO ops.public.scores VALUES (1, 2)", "42601");
+    assertSqlState(session, "INSERT INTO ops.public.scores VALUES (DEFAULT, 2, 'a')", "0A000");
+    assertThat(runPostgres("SELECT count(*) FROM scores")).containsExactly("0");
+
+    runSql(session, insert);
+    assertRows("SELECT count(DISTINCT id), min(note) FROM ops.public.scores", "20000|none");
+    waitUntilDisconnected();
+  }
+
+  @Test
+  void aCancelledQueryLeavesNoConnection() {
+    runPostgres("CREATE VIEW sleeping AS SELECT pg_sleep(3600)::text AS result");
+    try (Session other = cluster.openSession("master-1")) {
+      CompletableFuture<Void> query =
+          CompletableFuture.runAsync(() -> assertSqlState(other, "TABLE ops.public.sleeping", "57014"), Thread::startVirtualThread);
+      waitUntil(() -> !runPostgres("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'").isEmpty());
+      other.cancel();
+      query.join();
+    }
+    waitUntilDisconnected();
+  }
+
+  @Test
+  void aJobLoadsATable() {
+    runSql(session, "CREATE JOB load_ids AS CREATE TABLE ids AS SELECT id FROM ops.public.typed");
+    runSql(session, "WAIT FOR JOB load_ids");
+    assertRows("TABLE ids", "1", "2", "3");
+    waitUntilDisconnected();
+  }
+
+  @Test
+  void thePasswordIsInNoPlanOrError() {
+    assertThat(String.join("", runSql(session, "EXPLAIN ANALYZE TABLE ops.public.typed"))).contains("ops.public.typed").doesNotContain(server.getPassword());
+    runSql(session, "CREATE SECRET wrong_password AS 'wrong-0815'");
+    createCatalog("denied", "wrong_password");
+    assertThatThrownBy(() -> runSql(session, "TABLE denied.public.typed")).hasMessageContaining("28P01").hasMessageNotContaining("0815");
+    assertSqlState(session, "CREATE CATALOG injected USING postgresql WITH (host = '127.0.0.1/x?a=b', database = 'x', user = 'x')", "22023");
+    assertSqlState(session, "TABLE ops.public.missing", "42P01");
+    assertRows("SELECT table_schema FROM ops.information_schema.tables WHERE table_name = 'typed'", "public");
+  }
+
+  private static void createCatalog(String name, String secretName) {
+    runSql(
+        session,
+        "CREATE CATALOG %s USING postgresql WITH (host = '127.0.0.1', port = '%d', database = 'crossdock', user = 'postgres', password = SECRET %s)"
+            .formatted(name, server.getPort(), secretName));
+  }
+
+  private static void waitUntilDisconnected() {
+    waitUntil(() -> runPostgres("SELECT pid FROM pg_stat_activity WHERE application_name = 'crossdock'").isEmpty());
+  }
+
+  private static void assertRows(String query, String... expectedRows) {
+    assertThat(runSql(session, query)).as(query).containsExactlyInAnyOrder(expectedRows);
+  }
+
+  /** Returns the first column, if {@code sql} is a query. */
+  private static List<String> runPostgres(String sql) {
+    List<String> values = new ArrayList<>();
+    try (java.sql.Statement statement = postgres.createStatement()) {
+      if (statement.execute(sql)) {
+        ResultSet rows = statement.getResultSet();
+        while (rows.next()) {
+          values.add(rows.getString(1));
+        }
+      }
+      return values;
+    } catch (SQLException failure) {
+      throw new AssertionError(sql, failure);
+    }
+  }
+}
