@@ -5,6 +5,9 @@ import com.google.common.collect.Maps;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.exchange.Lanes;
+import io.crossdock.execution.operator.MorselSource;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.SplitHint;
 import io.crossdock.protocol.derived.DerivedMessage.ReadEntry;
 import io.crossdock.rpc.Lane;
@@ -20,10 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the sorted copies of this worker and of others. Every failure is a plain {@link
- * IOException}, so that the task is retried. Thread-safe.
+ * Reads the sorted and filtered copies of this worker and of others. Every failure is a plain
+ * {@link IOException}, so that the task is retried. Thread-safe.
  */
 public final class CopyReaders implements CopyOpener {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(4);
@@ -52,9 +56,23 @@ public final class CopyReaders implements CopyOpener {
           .<HolderLane, Boolean>build()
           .asMap();
 
+  private volatile @Nullable FilteredCopies filteredCopies;
+
   public CopyReaders(EntryStore store, Transport transport) {
     this.store = store;
     this.transport = transport;
+  }
+
+  /** Their builds need the scans that this object serves, so it is created first. */
+  void setFilteredCopies(FilteredCopies copies) {
+    filteredCopies = copies;
+  }
+
+  @Override
+  public MorselSource addFilteredCopies(
+      PlanNode.TableScan scan, MorselSource morsels, EvaluationContext context) {
+    FilteredCopies copies = filteredCopies;
+    return copies == null ? morsels : copies.addHints(scan, morsels, context);
   }
 
   @Override
