@@ -1,6 +1,6 @@
 package io.crossdock.master;
 
-import io.crossdock.master.statement.foreign.CatalogDefinitions;
+import io.crossdock.master.statement.ddl.CatalogDefinitions;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;

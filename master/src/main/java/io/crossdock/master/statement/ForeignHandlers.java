@@ -10,7 +10,7 @@ import io.crossdock.master.result.MaterializedResult;
 import java.util.List;
 import io.crossdock.master.statement.foreign.ForeignWrite;
 import io.crossdock.master.statement.foreign.ForeignTable;
-import io.crossdock.master.statement.foreign.CatalogDefinitions;
+import io.crossdock.master.statement.ddl.CatalogDefinitions;
 import io.crossdock.master.statement.authorization.AuditRule;
 import static io.crossdock.master.statement.StatementHandler.checkDuringExecution;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
@@ -35,13 +35,6 @@ final class ForeignHandlers {
   }
 
   private static StatementResult insertRows(Statement.InsertForeign insert, StatementRun run) {
-    String sql = run.parsed().sql();
-    StatementScope scope =
-        run.scope().withPlanEvaluator(new PlanEvaluator(sql, WorkloadClass.BATCH, run.cancellation(), _ -> {}));
-    PlannedQuery query = PlannedQuery.planStatement(insert, run.parameters(), scope).orElseThrow().restrictScans(scope);
-    ForeignTable table = scope.getForeignCatalogs().getTable(insert.table(), Statement.Privilege.INSERT, scope);
-    ForeignWrite write = new ForeignWrite(sql, insert, query, scope, run.transaction(), run.cancellation());
-    run.transaction().stageForeignWrite(() -> table.writeRows(write));
-    return MaterializedResult.ofCommand("INSERT 0 " + write.getRowCount());
+    return MaterializedResult.ofCommand("INSERT 0 " + new ForeignInsert(insert, run).stageRows());
   }
 }

@@ -121,7 +121,7 @@ class SqlParserTest {
           CREATE TABLE t (a int PRIMARY KEY) | 0A000
           CREATE UNIQUE INDEX i ON t (a) | 0A000
           DROP TABLE hive.public.t | 0A000
-          SELECT * FROM hive.public.t | 0A000
+          DELETE FROM hive.public.t | 0A000
           SELECT * FROM TABLE(CUMULATE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) | 0A000
           WITH RECURSIVE r AS (SELECT * FROM r) TABLE r | 42P19
           """)

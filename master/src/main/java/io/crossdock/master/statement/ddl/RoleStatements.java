@@ -196,7 +196,7 @@ public final class RoleStatements {
   }
 
   /** Throws 42704 for a missing role. */
-  public static List<Grants.Grant> listGrants(List<String> roleNames, Set<Statement.Privilege> privileges, StatementScope scope) {
+  static List<Grants.Grant> listGrants(List<String> roleNames, Set<Statement.Privilege> privileges, StatementScope scope) {
     List<Grants.Grant> entries = new ArrayList<>();
     for (String roleName : roleNames) {
       if (!roleName.equals(Role.PUBLIC)) {
@@ -247,7 +247,7 @@ public final class RoleStatements {
     return names;
   }
 
-  public static void changeGrants(
+  static void changeGrants(
       MetadataTransaction transaction, String key, List<Grants.Grant> entries, boolean isRevoke) {
     if (!entries.isEmpty()) {
       transaction.put(

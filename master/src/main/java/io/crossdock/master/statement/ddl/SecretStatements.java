@@ -46,7 +46,7 @@ public final class SecretStatements {
             .encryptValue(credential.value()));
   }
 
-  public static Secret getSecret(MetadataView view, String name) {
+  static Secret getSecret(MetadataView view, String name) {
     return view.get(Secret.KEYSPACE, name)
         .orElseThrow(
             () -> new QueryException(SqlState.UNDEFINED_OBJECT, describeMissingSecret(name)));

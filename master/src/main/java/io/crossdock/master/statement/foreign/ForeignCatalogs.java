@@ -1,4 +1,7 @@
 package io.crossdock.master.statement.foreign;
+import io.crossdock.metastore.catalog.Secret;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.scheduler.MasterContext;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.metastore.garbage.SnapshotPins;
@@ -7,10 +10,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.SqlState;
-import io.crossdock.master.statement.ddl.SecretStatements;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.sql.Relation;
 import io.crossdock.vector.QueryException;
@@ -36,7 +37,12 @@ public final class ForeignCatalogs {
   private final Map<String, ForeignCatalog> catalogs = new ConcurrentHashMap<>();
   private final Map<ForeignName, ForeignTable> tables = new ConcurrentHashMap<>();
 
+  private final MasterContext context;
   private volatile boolean hasOwner;
+
+  public ForeignCatalogs(MasterContext context) {
+    this.context = context;
+  }
 
   /** Closes the catalogs with {@code statementPin}, so that they can hold snapshots until then. */
   public void closeWith(SnapshotPins.Pin statementPin) {
@@ -54,16 +60,16 @@ public final class ForeignCatalogs {
   }
 
   /** Returns what a query reads for {@code name}, after checking the user's privilege. */
-  public Relation resolveRelation(ForeignName name, StatementScope scope) {
+  public Relation resolveRelation(ForeignName name, MetadataView view, AccessControl access) {
     return name.schema().equals("information_schema") && name.name().equals("tables")
-        ? listTables(name.catalog(), scope)
-        : getTable(name, Statement.Privilege.SELECT, scope).getRelation();
+        ? listTables(name.catalog(), view, access)
+        : getTable(name, Statement.Privilege.SELECT, view, access).getRelation();
   }
 
   /** The check precedes every request, so a role learns nothing about other tables. */
-  public ForeignTable getTable(ForeignName name, Statement.Privilege privilege, StatementScope scope) {
-    ForeignCatalog catalog = getCatalog(name.catalog(), scope);
-    scope.getAccessControl().checkForeignTable(name, privilege);
+  public ForeignTable getTable(ForeignName name, Statement.Privilege privilege, MetadataView view, AccessControl access) {
+    ForeignCatalog catalog = getCatalog(name.catalog(), view);
+    access.checkForeignTable(name, privilege);
     return tables.computeIfAbsent(
         name,
         _ ->
@@ -71,9 +77,8 @@ public final class ForeignCatalogs {
                 .orElseThrow(() -> new QueryException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name))));
   }
 
-  private Relation listTables(String catalogName, StatementScope scope) {
-    ForeignCatalog catalog = getCatalog(catalogName, scope);
-    AccessControl access = scope.getAccessControl();
+  private Relation listTables(String catalogName, MetadataView view, AccessControl access) {
+    ForeignCatalog catalog = getCatalog(catalogName, view);
     access.checkCatalog(catalogName);
     List<List<ScalarValue>> rows = new ArrayList<>();
     callCancellably(catalog::listTables)
@@ -88,14 +93,14 @@ public final class ForeignCatalogs {
         rows);
   }
 
-  private ForeignCatalog getCatalog(String name, StatementScope scope) {
-    CatalogDefinition definition = CatalogDefinition.getDefinition(scope.transaction(), name);
+  private ForeignCatalog getCatalog(String name, MetadataView view) {
+    CatalogDefinition definition = CatalogDefinition.getDefinition(view, name);
     return catalogs.computeIfAbsent(
         name,
         _ -> {
           Map<String, String> ciphertexts = new HashMap<>(definition.secretNames());
-          ciphertexts.replaceAll((_, secretName) -> SecretStatements.getSecret(scope.transaction(), secretName).ciphertext());
-          return CatalogConnector.getConnector(definition.connectorName()).openCatalog(definition, ciphertexts, scope.services().context());
+          ciphertexts.replaceAll((_, secretName) -> view.get(Secret.KEYSPACE, secretName).orElseThrow().ciphertext());
+          return CatalogConnector.getConnector(definition.connectorName()).openCatalog(definition, ciphertexts, context);
         });
   }
 

@@ -33,20 +33,20 @@ record ForeignPostgresTable(ScanSource.PostgresTable source, List<TableColumn> c
   /** The plan has only the listed columns, so that PostgreSQL gives the others their defaults. */
   @Override
   public LogicalPlan planInsert(SqlPlanner planner, Statement.InsertForeign insert, List<Expression.Literal> parameters) {
-    List<TableColumn> written = listWrittenColumns(insert);
+    List<TableColumn> written = listWrittenColumns(insert.columnNames());
     List<String> names = insert.columnNames().isEmpty() ? written.stream().map(TableColumn::name).toList() : insert.columnNames();
     return planner.planInsert(insert.query(), written, names, parameters);
   }
 
-  private List<TableColumn> listWrittenColumns(Statement.InsertForeign insert) {
-    return columns.stream().filter(column -> insert.columnNames().isEmpty() || insert.columnNames().contains(column.name())).toList();
+  private List<TableColumn> listWrittenColumns(List<String> names) {
+    return columns.stream().filter(column -> names.isEmpty() || names.contains(column.name())).toList();
   }
 
   @Override
   public ForeignCommit writeRows(ForeignWrite write) {
     Connection connection = database.openConnection();
     AtomicBoolean isWriting = new AtomicBoolean(true);
-    write.addCancellationListener(() -> {
+    write.getCancellation().addListener(_ -> {
       if (isWriting.getAndSet(false)) {
         PostgresEndpoint.abortConnection(connection);
       }
@@ -54,10 +54,10 @@ record ForeignPostgresTable(ScanSource.PostgresTable source, List<TableColumn> c
     try {
       copyRows(connection, write);
       isWriting.set(false);
-      write.throwIfCancelled();
+      write.getCancellation().throwIfCancelled();
     } catch (SQLException | IOException | RuntimeException failure) {
       PostgresEndpoint.abortConnection(connection);
-      write.throwIfCancelled();
+      write.getCancellation().throwIfCancelled();
       throw Throwables.getCausalChain(failure).stream()
           .filter(cause -> !(failure instanceof QueryException) && cause instanceof SQLException)
           .map(cause -> source.endpoint().translateFailure((SQLException) cause))
@@ -79,7 +79,7 @@ record ForeignPostgresTable(ScanSource.PostgresTable source, List<TableColumn> c
 
   private void copyRows(Connection connection, ForeignWrite write) throws SQLException, IOException {
     String sql =
-        listWrittenColumns(write.getInsert()).stream()
+        listWrittenColumns(write.getColumnNames()).stream()
             .map(column -> QualifiedName.quoteIdentifier(column.name()))
             .collect(Collectors.joining(", ", "COPY " + source.relationSql() + " (", ") FROM STDIN"));
     // Closing the stream after a failure would end the COPY normally.

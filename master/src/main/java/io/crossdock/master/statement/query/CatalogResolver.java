@@ -439,7 +439,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   public io.crossdock.sql.Relation resolveForeignTable(ForeignName name) {
     addUnversionedInput("a table of another catalog");
     markHiddenScanUnless(access -> access.hasForeignPrivilege(name, Statement.Privilege.SELECT));
-    return scope.getForeignCatalogs().resolveRelation(name, scope);
+    return scope.getForeignCatalogs().resolveRelation(name, scope.transaction(), scope.getAccessControl());
   }
 
   private Scan resolveTextFiles(TextFormat.Kind kind, String pattern, Map<String, String> options) {

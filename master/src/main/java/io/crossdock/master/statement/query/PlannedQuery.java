@@ -84,7 +84,7 @@ public record PlannedQuery(
                     planner.planInsert(insert.query(), columns, insert.columnNames(), parameters)));
       }
       case Statement.InsertForeign insert -> {
-        ForeignTable table = scope.getForeignCatalogs().getTable(insert.table(), Statement.Privilege.INSERT, scope);
+        ForeignTable table = scope.getInsertedTable(insert);
         yield Optional.of(runPlanner(scope, planner -> table.planInsert(planner, insert, parameters)));
       }
       default -> Optional.empty();

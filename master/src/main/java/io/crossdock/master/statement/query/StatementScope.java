@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.master.statement.foreign.ForeignTable;
 import io.crossdock.master.statement.foreign.ForeignCatalogs;
 import static java.util.Objects.requireNonNull;
 
@@ -87,7 +88,7 @@ public record StatementScope(
         noticeSink,
         null,
         null,
-        new FileListings(services.context().tableStore(), new ForeignCatalogs()),
+        new FileListings(services.context().tableStore(), new ForeignCatalogs(services.context())),
         null);
   }
 
@@ -191,6 +192,11 @@ public record StatementScope(
 
   public ForeignCatalogs getForeignCatalogs() {
     return fileListings.getForeignCatalogs();
+  }
+
+  /** Returns the target of {@code insert}, after checking the user's privilege. */
+  public ForeignTable getInsertedTable(Statement.InsertForeign insert) {
+    return getForeignCatalogs().getTable(insert.table(), Statement.Privilege.INSERT, transaction, getAccessControl());
   }
 
   public AccessControl getAccessControl() {

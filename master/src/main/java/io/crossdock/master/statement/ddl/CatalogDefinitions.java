@@ -1,5 +1,6 @@
-package io.crossdock.master.statement.foreign;
+package io.crossdock.master.statement.ddl;
 
+import io.crossdock.master.statement.foreign.CatalogConnector;
 import java.util.stream.Stream;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.sql.Statement;
