@@ -1,19 +1,19 @@
 package io.crossdock.catalog;
 
-import io.crossdock.plan.table.TableColumn;
-import java.util.stream.Stream;
 import io.crossdock.plan.Split;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.QueryException;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.HexFormat;
-import java.util.HashMap;
-import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.FileProjection;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
@@ -40,7 +40,10 @@ public final class ForeignDeletes {
 
   ForeignDeletes(IcebergTable table) {
     this.table = table;
-    table.streamDeleteFiles().filter(file -> file.format() != FileFormat.PUFFIN).forEachOrdered(this::addFile);
+    table
+        .streamDeleteFiles()
+        .filter(file -> file.format() != FileFormat.PUFFIN)
+        .forEachOrdered(this::addFile);
   }
 
   private void addFile(DeleteFile file) {
@@ -68,9 +71,11 @@ public final class ForeignDeletes {
                 .flatMap(schema -> Stream.ofNullable(schema.asStruct().field(fieldId)))
                 .limit(1)
                 .map(field -> NestedField.optional(fieldId, "_dropped_" + fieldId, field.type()))
-                .map(field -> IcebergTypes.toColumns(List.of(field), metadata.properties()).getFirst()))
+                .map(field ->
+                    IcebergTypes.toColumns(List.of(field), metadata.properties()).getFirst()))
         .findFirst()
-        .orElseThrow(() -> QueryException.createUnsupported("Iceberg equality deletes by a nested field"));
+        .orElseThrow(
+            () -> QueryException.createUnsupported("Iceberg equality deletes by a nested field"));
   }
 
   public List<Split> planSplits(List<Integer> fieldIds) {
@@ -109,7 +114,10 @@ public final class ForeignDeletes {
           .append(
               value == null
                   ? "null"
-                  : HexFormat.of().formatHex(ByteBuffers.toByteArray(Conversions.toByteBuffer(fields.get(index).type(), value))));
+                  : HexFormat.of()
+                      .formatHex(
+                          ByteBuffers.toByteArray(
+                              Conversions.toByteBuffer(fields.get(index).type(), value))));
     }
     constants.put(PARTITION_KEY.name(), ScalarValue.ofText(key.toString()));
   }

@@ -1,9 +1,5 @@
 package io.crossdock.catalog;
 
-import org.apache.iceberg.util.LocationUtil;
-import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.ContentFile;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -36,8 +32,10 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -461,7 +459,9 @@ public final class IcebergTable {
 
   private Map<String, DeleteFile> indexDeletionVectors() {
     Map<String, DeleteFile> vectors = new HashMap<>();
-    streamDeleteFiles().filter(file -> file.format() == FileFormat.PUFFIN).forEachOrdered(file -> vectors.put(file.referencedDataFile(), file));
+    streamDeleteFiles()
+        .filter(file -> file.format() == FileFormat.PUFFIN)
+        .forEachOrdered(file -> vectors.put(file.referencedDataFile(), file));
     return vectors;
   }
 

@@ -1,50 +1,51 @@
 package io.crossdock.catalog;
 
-import org.apache.iceberg.exceptions.CleanableFailure;
-import org.apache.iceberg.exceptions.RESTException;
-import org.apache.iceberg.util.LocationUtil;
-import org.apache.iceberg.TableProperties;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import io.crossdock.plan.table.WrittenFile;
-import java.io.UncheckedIOException;
-import java.net.URLEncoder;
-import java.util.TreeMap;
-import com.google.common.base.Throwables;
-import io.crossdock.vector.SqlState;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.vector.QueryException;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.io.IOException;
-import com.google.common.hash.Hashing;
-import java.util.HashMap;
-import java.util.function.Function;
-import java.time.Duration;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
 import org.apache.iceberg.catalog.SupportsNamespaces;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.util.LocationUtil;
 
 /** Another system's Iceberg REST catalog. Thread-safe; every method blocks. */
 public final class RestCatalogClient {
@@ -63,7 +64,8 @@ public final class RestCatalogClient {
       Caffeine.newBuilder()
           .expireAfterAccess(IDLE_TIMEOUT)
           .scheduler(Scheduler.systemScheduler())
-          .<Key, RESTSessionCatalog>removalListener((_, session, _) -> closeSession(requireNonNull(session)))
+          .<Key, RESTSessionCatalog>removalListener(
+              (_, session, _) -> closeSession(requireNonNull(session)))
           .build();
 
   private final TableStore store;
@@ -88,11 +90,19 @@ public final class RestCatalogClient {
       try {
         TableMetadata metadata = getMetadata(catalog.loadTable(toIdentifier(namespace, name)));
         long versionId =
-            Hashing.murmur3_128().hashUnencodedChars(metadata.uuid() + "@" + metadata.lastUpdatedMillis()).asLong();
+            Hashing.murmur3_128()
+                .hashUnencodedChars(metadata.uuid() + "@" + metadata.lastUpdatedMillis())
+                .asLong();
         return Optional.of(
             new Version(
-                "%s%x:%s".formatted(ScanSource.IcebergTable.FOREIGN_PREFIX, versionId, metadata.metadataFileLocation()),
-                LocationUtil.stripTrailingSlash(metadata.property(TableProperties.WRITE_DATA_LOCATION, metadata.location() + "/data"))));
+                "%s%x:%s"
+                    .formatted(
+                        ScanSource.IcebergTable.FOREIGN_PREFIX,
+                        versionId,
+                        metadata.metadataFileLocation()),
+                LocationUtil.stripTrailingSlash(
+                    metadata.property(
+                        TableProperties.WRITE_DATA_LOCATION, metadata.location() + "/data"))));
       } catch (NoSuchTableException | NoSuchNamespaceException _) {
         return Optional.empty();
       }
@@ -108,10 +118,13 @@ public final class RestCatalogClient {
     });
   }
 
-  private static void collectTables(Catalog catalog, Namespace parent, Map<String, List<String>> names) {
+  private static void collectTables(
+      Catalog catalog, Namespace parent, Map<String, List<String>> names) {
     for (Namespace namespace : ((SupportsNamespaces) catalog).listNamespaces(parent)) {
       if (namespace.length() > parent.length() && !names.containsKey(namespace.toString())) {
-        names.put(namespace.toString(), catalog.listTables(namespace).stream().map(TableIdentifier::name).toList());
+        names.put(
+            namespace.toString(),
+            catalog.listTables(namespace).stream().map(TableIdentifier::name).toList());
         collectTables(catalog, namespace, names);
       }
     }
@@ -121,7 +134,8 @@ public final class RestCatalogClient {
    * Commits {@code files}, which were written for {@code version}, as one snapshot. Throws 40003 if
    * the outcome is unknown; after any other error, the table has none of them.
    */
-  public void appendFiles(String namespace, String name, IcebergTable version, List<WrittenFile> files) {
+  public void appendFiles(
+      String namespace, String name, IcebergTable version, List<WrittenFile> files) {
     TableChange change = new TableChange(files, List.of(), List.of(), false, false, Map.of());
     store.checkFilesVisible(change);
     List<DataFile> dataFiles = new SnapshotWriter(version).convertFiles(change);
@@ -138,7 +152,9 @@ public final class RestCatalogClient {
             SnapshotWriter.commitUpdate(append);
           } catch (RESTException failure) {
             // Without a reply, the request can have been applied.
-            throw failure instanceof CleanableFailure ? failure : new CommitStateUnknownException(failure);
+            throw failure instanceof CleanableFailure
+                ? failure
+                : new CommitStateUnknownException(failure);
           }
           return true;
         });
@@ -154,7 +170,8 @@ public final class RestCatalogClient {
 
   private <T> T callCatalog(Function<Catalog, T> call) {
     try {
-      return call.apply(SESSIONS.get(key, _ -> openSession()).asCatalog(SessionContext.createEmpty()));
+      return call.apply(
+          SESSIONS.get(key, _ -> openSession()).asCatalog(SessionContext.createEmpty()));
     } catch (QueryException failure) {
       throw failure;
     } catch (RuntimeException failure) {
@@ -181,20 +198,26 @@ public final class RestCatalogClient {
       case CommitStateUnknownException _ ->
           new QueryException(
               SqlState.STATEMENT_COMPLETION_UNKNOWN,
-              "catalog \"%s\" may or may not have committed the rows: %s".formatted(key.name(), message));
+              "catalog \"%s\" may or may not have committed the rows: %s"
+                  .formatted(key.name(), message));
       case CommitFailedException _ ->
           new QueryException(
               SqlState.SERIALIZATION_FAILURE,
               "could not commit to catalog \"%s\": %s".formatted(key.name(), message));
       default ->
-          new QueryException(SqlState.SYSTEM_ERROR, "catalog \"%s\" failed: %s".formatted(key.name(), message));
+          new QueryException(
+              SqlState.SYSTEM_ERROR, "catalog \"%s\" failed: %s".formatted(key.name(), message));
     };
   }
 
   private RESTSessionCatalog openSession() {
     RESTSessionCatalog session =
         new RESTSessionCatalog(
-            config -> HTTPClient.builder(config).uri(config.get(CatalogProperties.URI)).withHeaders(RESTUtil.configHeaders(config)).build(),
+            config ->
+                HTTPClient.builder(config)
+                    .uri(config.get(CatalogProperties.URI))
+                    .withHeaders(RESTUtil.configHeaders(config))
+                    .build(),
             (_, _) -> new DurableFileIo(store));
     Map<String, String> properties = new HashMap<>(FIXED_PROPERTIES);
     properties.putAll(key.properties());

@@ -1,23 +1,23 @@
 package io.crossdock.compatibilitytests;
 
-import io.crossdock.testing.TestCluster;
-import java.sql.ResultSet;
-import java.sql.Statement;
-import java.sql.Connection;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.data.SqlResources;
 import io.crossdock.testing.Prerequisites;
 import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -133,20 +133,31 @@ class IcebergWriterTest {
     Map<String, String> owner = fixture.getCluster().getEnvironment();
     fixture.executeSql(
         "CREATE TABLE invoices WITH (partitioning = 'bucket(id, 2)', update_mode = 'merge-on-read') AS SELECT i::bigint AS id FROM generate_series(1, 10) t(i)");
-    try (TestCluster cluster = TestCluster.start("iceberg-reader", "--masters=1", "--workers=1", "--brokers=0");
+    try (TestCluster cluster =
+            TestCluster.start("iceberg-reader", "--masters=1", "--workers=1", "--brokers=0");
         Connection connection = cluster.openConnection();
         Statement statement = connection.createStatement()) {
-      statement.execute("CREATE SECRET login AS '%s:%s'".formatted(owner.get("PGUSER"), owner.get("PGPASSWORD")));
       statement.execute(
-          "CREATE CATALOG lake USING iceberg WITH (type = 'rest', uri = '%s/iceberg', credential = SECRET login)".formatted(owner.get("CROSSDOCK_HTTP_URL")));
+          "CREATE SECRET login AS '%s:%s'".formatted(owner.get("PGUSER"), owner.get("PGPASSWORD")));
+      statement.execute(
+          "CREATE CATALOG lake USING iceberg WITH (type = 'rest', uri = '%s/iceberg', credential = SECRET login)"
+              .formatted(owner.get("CROSSDOCK_HTTP_URL")));
       String totals = "SELECT count(*), sum(id) FROM lake.public.invoices";
       assertThat(queryRow(statement, totals)).isEqualTo("10|55");
       statement.execute("INSERT INTO lake.public.invoices VALUES (100), (200)");
       fixture.executeSql("DELETE FROM invoices WHERE id IN (1, 100)");
-      assertThat(runScript("spark", "INSERT INTO public.invoices VALUES (1000)", "SELECT count(*), sum(id) FROM public.invoices"))
+      assertThat(
+              runScript(
+                  "spark",
+                  "INSERT INTO public.invoices VALUES (1000)",
+                  "SELECT count(*), sum(id) FROM public.invoices"))
           .containsExactly("11|1254");
       assertThat(queryRow(statement, totals)).isEqualTo("11|1254");
-      assertThat(queryRow(statement, "SELECT count(*) FROM lake.information_schema.tables WHERE table_name = 'invoices'")).isEqualTo("1");
+      assertThat(
+              queryRow(
+                  statement,
+                  "SELECT count(*) FROM lake.information_schema.tables WHERE table_name = 'invoices'"))
+          .isEqualTo("1");
     }
   }
 

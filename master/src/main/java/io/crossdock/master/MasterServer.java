@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.master.statement.ddl.CatalogDefinitions;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -20,6 +19,7 @@ import io.crossdock.master.migration.CatalogUpgrade;
 import io.crossdock.master.migration.UuidFileUpgrade;
 import io.crossdock.master.session.MasterSessionFactory;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.master.statement.ddl.CatalogDefinitions;
 import io.crossdock.master.statement.query.ScheduleClock;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.system.ClusterTables;
@@ -264,7 +264,11 @@ public final class MasterServer implements AutoCloseable {
             options.auditLogRetention());
     history.listSystemTables().forEach(systemCatalog::addTable);
     systemCatalog.addTable(
-        new SystemTable<>("catalogs", CatalogDefinitions.CatalogRow.class, false, () -> CatalogDefinitions.listRows(log.getLocalSnapshot())));
+        new SystemTable<>(
+            "catalogs",
+            CatalogDefinitions.CatalogRow.class,
+            false,
+            () -> CatalogDefinitions.listRows(log.getLocalSnapshot())));
     StatementServices services =
         new StatementServices(
             context,

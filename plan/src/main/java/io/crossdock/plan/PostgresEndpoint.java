@@ -2,22 +2,23 @@ package io.crossdock.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import java.net.URLEncoder;
-import java.util.stream.Stream;
-import io.crossdock.vector.SqlState;
-import java.util.Set;
-import java.sql.SQLException;
-import io.crossdock.vector.QueryException;
-import java.util.Properties;
-import java.util.regex.Pattern;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import com.google.common.primitives.Ints;
+
 import com.google.common.net.InetAddresses;
-import java.sql.DriverManager;
+import com.google.common.primitives.Ints;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.net.URLEncoder;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The database of a PostgreSQL catalog.
@@ -30,7 +31,8 @@ public record PostgresEndpoint(String catalogName, Map<String, String> options) 
       Set.of("host", "port", "database", "user", "sslmode", "sslrootcert", "parallelism");
 
   private static final Pattern HOST = Pattern.compile("[\\w.-]+|[\\p{XDigit}:]+");
-  private static final Set<String> SSL_MODES = Set.of("disable", "prefer", "require", "verify-ca", "verify-full");
+  private static final Set<String> SSL_MODES =
+      Set.of("disable", "prefer", "require", "verify-ca", "verify-full");
   private static final int MAX_PARALLELISM = 256;
 
   /** A read that waits for a lock can be behind a statement that waits for the master's. */
@@ -43,7 +45,8 @@ public record PostgresEndpoint(String catalogName, Map<String, String> options) 
       checkOption(!options.getOrDefault(name, "").isEmpty(), name, "is required");
     }
     checkOption(HOST.matcher(getOption("host")).matches(), "host", "must be one name or address");
-    checkOption(SSL_MODES.contains(getSslMode()), "sslmode", "must be one of " + new TreeSet<>(SSL_MODES));
+    checkOption(
+        SSL_MODES.contains(getSslMode()), "sslmode", "must be one of " + new TreeSet<>(SSL_MODES));
     var _ = parseInteger("port", 5432, 0xFFFF);
     var _ = getParallelism();
   }
@@ -54,14 +57,17 @@ public record PostgresEndpoint(String catalogName, Map<String, String> options) 
   }
 
   private int parseInteger(String name, int defaultValue, int maximum) {
-    int value = Objects.requireNonNullElse(Ints.tryParse(options.getOrDefault(name, Integer.toString(defaultValue))), 0);
+    int value =
+        Objects.requireNonNullElse(
+            Ints.tryParse(options.getOrDefault(name, Integer.toString(defaultValue))), 0);
     checkOption(value >= 1 && value <= maximum, name, "must be an integer from 1 to " + maximum);
     return value;
   }
 
   private static void checkOption(boolean isValid, String name, String requirement) {
     if (!isValid) {
-      throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "option %s %s".formatted(name, requirement));
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "option %s %s".formatted(name, requirement));
     }
   }
 
@@ -72,7 +78,9 @@ public record PostgresEndpoint(String catalogName, Map<String, String> options) 
   private String getSslMode() {
     String host = getOption("host");
     boolean isLoopback =
-        host.equals("localhost") || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
+        host.equals("localhost")
+            || (InetAddresses.isInetAddress(host)
+                && InetAddresses.forString(host).isLoopbackAddress());
     return options.getOrDefault("sslmode", isLoopback ? "prefer" : "verify-full");
   }
 
@@ -81,7 +89,8 @@ public record PostgresEndpoint(String catalogName, Map<String, String> options) 
     Properties properties = new Properties();
     properties.setProperty("user", getOption("user"));
     // Without this property, the driver would read the password file of the node's account.
-    properties.setProperty(PASSWORD, options.containsKey(PASSWORD) ? cipher.decryptValue(getOption(PASSWORD)) : "");
+    properties.setProperty(
+        PASSWORD, options.containsKey(PASSWORD) ? cipher.decryptValue(getOption(PASSWORD)) : "");
     properties.setProperty("sslmode", getSslMode());
     if (options.containsKey("sslrootcert")) {
       properties.setProperty("sslrootcert", getOption("sslrootcert"));
@@ -98,7 +107,10 @@ public record PostgresEndpoint(String catalogName, Map<String, String> options) 
     Connection connection =
         DriverManager.getConnection(
             "jdbc:postgresql://%s:%d/%s"
-                .formatted(host.contains(":") ? "[" + host + "]" : host, parseInteger("port", 5432, 0xFFFF), URLEncoder.encode(getOption("database"), UTF_8)),
+                .formatted(
+                    host.contains(":") ? "[" + host + "]" : host,
+                    parseInteger("port", 5432, 0xFFFF),
+                    URLEncoder.encode(getOption("database"), UTF_8)),
             properties);
     try (java.sql.Statement statement = connection.createStatement()) {
       // The driver sets the zone of the JVM, which can differ between the nodes.
@@ -127,8 +139,14 @@ public record PostgresEndpoint(String catalogName, Map<String, String> options) 
         Stream.of(SqlState.values())
             .filter(candidate -> candidate.getCode().equals(code) && code.matches("2[23]...|40001"))
             .findFirst()
-            .orElse(code.startsWith("08") || code.startsWith("57P") ? SqlState.IO_ERROR : SqlState.SYSTEM_ERROR);
+            .orElse(
+                code.startsWith("08") || code.startsWith("57P")
+                    ? SqlState.IO_ERROR
+                    : SqlState.SYSTEM_ERROR);
     return new QueryException(
-        state, "catalog \"%s\" failed with SQLSTATE %s: %s".formatted(catalogName, code, failure.getMessage()), failure);
+        state,
+        "catalog \"%s\" failed with SQLSTATE %s: %s"
+            .formatted(catalogName, code, failure.getMessage()),
+        failure);
   }
 }

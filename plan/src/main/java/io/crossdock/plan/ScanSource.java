@@ -102,7 +102,8 @@ public sealed interface ScanSource {
    * @param blockCount that of the largest partition; -1 for a view or foreign table, whose rows
    *     have no position and can differ between two reads
    */
-  record PostgresTable(String name, PostgresEndpoint endpoint, String relationSql, long rowCount, long blockCount)
+  record PostgresTable(
+      String name, PostgresEndpoint endpoint, String relationSql, long rowCount, long blockCount)
       implements ScanSource {
     public boolean hasStoredRows() {
       return blockCount >= 0;

@@ -80,7 +80,9 @@ public sealed interface Split {
    *
    * @param snapshotId valid while the statement's master keeps the exporting transaction open
    */
-  record Postgres(String snapshotId, int index, long startBlock, @Nullable Long endBlock, long rowCount) implements Split {}
+  record Postgres(
+      String snapshotId, int index, long startBlock, @Nullable Long endBlock, long rowCount)
+      implements Split {}
 
   /** {@code count} values of a series, from the value at {@code firstIndex}. */
   record Series(long firstIndex, long count) implements Split {}

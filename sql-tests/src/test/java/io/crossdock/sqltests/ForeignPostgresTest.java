@@ -1,30 +1,30 @@
 package io.crossdock.sqltests;
 
-import io.crossdock.testing.PostgresServer;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import io.crossdock.master.session.Session;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import java.nio.file.Path;
-import java.util.List;
-import java.io.IOException;
-import java.sql.Connection;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AfterAll;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
-import static io.crossdock.master.InProcessCluster.readRows;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.session.Session;
+import io.crossdock.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Reads and writes a real PostgreSQL server. */
 @Timeout(300)
@@ -72,22 +72,47 @@ class ForeignPostgresTest {
         "9007199254740993|24.68|5.25|2|0044-03-15 BC|2026-03-15 08:00:00+00|[1]|1|glad|\\x00ff");
     runPostgres("CREATE TABLE copied (LIKE typed)");
     runSql(session, "INSERT INTO ops.public.copied TABLE ops.public.typed");
-    assertThat(runPostgres("SELECT copied::text FROM copied ORDER BY id")).isEqualTo(runPostgres("SELECT typed::text FROM typed ORDER BY id"));
+    assertThat(runPostgres("SELECT copied::text FROM copied ORDER BY id"))
+        .isEqualTo(runPostgres("SELECT typed::text FROM typed ORDER BY id"));
   }
 
   /** The same condition on a copy in Crossdock is the oracle. */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id >= 2 AND d < 1", "d > 1e300", "r = 0.1::real", "r = 0.1", "n = 1.5", "a IN (12.34, 12.345)", "a < 12.341", "s < 70000", "b", "NOT b", "id = 2 OR length(v) = 3",
-        "c = 'ab  '", "c = ''", "v = 'Ünï'", "v > 'Z'", "m < 'h'", "m = 'none'", "ip = 'x'", "day < '0001-01-01'", "tz = '2026-03-15 09:00+01'",
-        "ts < '2026-03-15 10:00:00.1234'", "u <> 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a12'", "l IS NULL", "NOT (s > 0 AND upper(v) = 'X')",
-        "id IS DISTINCT FROM 2", "id IN (SELECT i FROM generate_series(2, 9) g(i))", "\"Na\"\"me?\" IN ('B', 'x'' OR ''1')"
+        "id >= 2 AND d < 1",
+        "d > 1e300",
+        "r = 0.1::real",
+        "r = 0.1",
+        "n = 1.5",
+        "a IN (12.34, 12.345)",
+        "a < 12.341",
+        "s < 70000",
+        "b",
+        "NOT b",
+        "id = 2 OR length(v) = 3",
+        "c = 'ab  '",
+        "c = ''",
+        "v = 'Ünï'",
+        "v > 'Z'",
+        "m < 'h'",
+        "m = 'none'",
+        "ip = 'x'",
+        "day < '0001-01-01'",
+        "tz = '2026-03-15 09:00+01'",
+        "ts < '2026-03-15 10:00:00.1234'",
+        "u <> 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a12'",
+        "l IS NULL",
+        "NOT (s > 0 AND upper(v) = 'X')",
+        "id IS DISTINCT FROM 2",
+        "id IN (SELECT i FROM generate_series(2, 9) g(i))",
+        "\"Na\"\"me?\" IN ('B', 'x'' OR ''1')"
       })
   void aConditionHasTheResultOfALocalTable(String condition) {
     runSql(session, "CREATE TABLE IF NOT EXISTS typed AS TABLE ops.public.typed");
     assertThat(runSql(session, "SELECT id FROM ops.public.typed WHERE " + condition))
-        .containsExactlyInAnyOrderElementsOf(runSql(session, "SELECT id FROM typed WHERE " + condition));
+        .containsExactlyInAnyOrderElementsOf(
+            runSql(session, "SELECT id FROM typed WHERE " + condition));
   }
 
   @Test
@@ -113,13 +138,17 @@ class ForeignPostgresTest {
         CompletableFuture.runAsync(
             () -> {
               for (int id = 1; isReading.get(); id = id % 12_000 + 1) {
-                runPostgres("UPDATE debits SET amount = amount - 1 WHERE id = %1$d; INSERT INTO credits VALUES (%1$d, 1)".formatted(id));
+                runPostgres(
+                    "UPDATE debits SET amount = amount - 1 WHERE id = %1$d; INSERT INTO credits VALUES (%1$d, 1)"
+                        .formatted(id));
               }
             },
             Thread::startVirtualThread);
     try {
       for (int run = 0; run < 5; run++) {
-        assertRows("SELECT count(*), sum(amount) + (SELECT coalesce(sum(amount), 0) FROM ops.public.credits) FROM ops.public.debits", "12000|0");
+        assertRows(
+            "SELECT count(*), sum(amount) + (SELECT coalesce(sum(amount), 0) FROM ops.public.credits) FROM ops.public.debits",
+            "12000|0");
       }
     } finally {
       isReading.set(false);
@@ -131,7 +160,8 @@ class ForeignPostgresTest {
   @Test
   void insertUsesTheDefaultsAndIsAtomic() {
     runPostgres("CREATE TABLE scores (id serial, hub int UNIQUE, note text DEFAULT 'none')");
-    String insert = "INSERT INTO ops.public.scores (hub) SELECT i FROM generate_series(1, 20000) t(i)";
+    String insert =
+        "INSERT INTO ops.public.scores (hub) SELECT i FROM generate_series(1, 20000) t(i)";
     runSql(session, "BEGIN; %s; ROLLBACK".formatted(insert));
     assertSqlState(session, insert + " UNION ALL SELECT 1", "23505");
     assertSqlState(session, insert + " WHERE 1 / (i - 19000) < 2", "22012");
@@ -150,8 +180,11 @@ class ForeignPostgresTest {
     runPostgres("CREATE VIEW sleeping AS SELECT pg_sleep(3600)::text AS result");
     try (Session other = cluster.openSession("master-1")) {
       CompletableFuture<Void> query =
-          CompletableFuture.runAsync(() -> assertSqlState(other, "TABLE ops.public.sleeping", "57014"), Thread::startVirtualThread);
-      waitUntil(() -> !runPostgres("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'").isEmpty());
+          CompletableFuture.runAsync(
+              () -> assertSqlState(other, "TABLE ops.public.sleeping", "57014"),
+              Thread::startVirtualThread);
+      waitUntil(() ->
+          !runPostgres("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'").isEmpty());
       other.cancel();
       query.join();
     }
@@ -168,13 +201,22 @@ class ForeignPostgresTest {
 
   @Test
   void thePasswordIsInNoPlanOrError() {
-    assertThat(String.join("", runSql(session, "EXPLAIN ANALYZE TABLE ops.public.typed"))).contains("ops.public.typed").doesNotContain(server.getPassword());
+    assertThat(String.join("", runSql(session, "EXPLAIN ANALYZE TABLE ops.public.typed")))
+        .contains("ops.public.typed")
+        .doesNotContain(server.getPassword());
     runSql(session, "CREATE SECRET wrong_password AS 'wrong-0815'");
     createCatalog("denied", "wrong_password");
-    assertThatThrownBy(() -> runSql(session, "TABLE denied.public.typed")).hasMessageContaining("28P01").hasMessageNotContaining("0815");
-    assertSqlState(session, "CREATE CATALOG injected USING postgresql WITH (host = '127.0.0.1/x?a=b', database = 'x', user = 'x')", "22023");
+    assertThatThrownBy(() -> runSql(session, "TABLE denied.public.typed"))
+        .hasMessageContaining("28P01")
+        .hasMessageNotContaining("0815");
+    assertSqlState(
+        session,
+        "CREATE CATALOG injected USING postgresql WITH (host = '127.0.0.1/x?a=b', database = 'x', user = 'x')",
+        "22023");
     assertSqlState(session, "TABLE ops.public.missing", "42P01");
-    assertRows("SELECT table_schema FROM ops.information_schema.tables WHERE table_name = 'typed'", "public");
+    assertRows(
+        "SELECT table_schema FROM ops.information_schema.tables WHERE table_name = 'typed'",
+        "public");
   }
 
   private static void createCatalog(String name, String secretName) {
@@ -185,7 +227,9 @@ class ForeignPostgresTest {
   }
 
   private static void waitUntilDisconnected() {
-    waitUntil(() -> runPostgres("SELECT pid FROM pg_stat_activity WHERE application_name = 'crossdock'").isEmpty());
+    waitUntil(() ->
+        runPostgres("SELECT pid FROM pg_stat_activity WHERE application_name = 'crossdock'")
+            .isEmpty());
   }
 
   private static void assertRows(String query, String... expectedRows) {

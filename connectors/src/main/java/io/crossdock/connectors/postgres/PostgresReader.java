@@ -1,29 +1,29 @@
 package io.crossdock.connectors.postgres;
 
-import java.time.ZoneOffset;
-import io.crossdock.vector.text.ValueText;
-import io.crossdock.vector.TypeKind;
-import io.crossdock.vector.SqlState;
-import io.crossdock.plan.Split;
-import java.util.Set;
-import io.crossdock.plan.SecretCipher;
-import io.crossdock.plan.ScanSource;
-import java.sql.SQLException;
 import io.crossdock.execution.join.RuntimeFilter;
-import io.crossdock.vector.RowBatch;
-import java.sql.ResultSet;
-import io.crossdock.vector.QueryException;
-import io.crossdock.plan.PostgresEndpoint;
 import io.crossdock.plan.PlanNode;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.DataType;
-import java.sql.Connection;
+import io.crossdock.plan.PostgresEndpoint;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SecretCipher;
+import io.crossdock.plan.Split;
 import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.ValueText;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Types;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one split through a cursor. One thread reads at a time, and any can close it. */
 final class PostgresReader implements AutoCloseable {
@@ -42,7 +42,11 @@ final class PostgresReader implements AutoCloseable {
   private @Nullable ResultSet rows;
   private int fetchRowCount = FIRST_FETCH_ROW_COUNT;
 
-  PostgresReader(PlanNode.TableScan scan, Split.Postgres split, List<RuntimeFilter> runtimeFilters, SecretCipher cipher) {
+  PostgresReader(
+      PlanNode.TableScan scan,
+      Split.Postgres split,
+      List<RuntimeFilter> runtimeFilters,
+      SecretCipher cipher) {
     endpoint = ((ScanSource.PostgresTable) scan.source()).endpoint();
     this.split = split;
     this.cipher = cipher;
@@ -70,14 +74,16 @@ final class PostgresReader implements AutoCloseable {
     }
     try (java.sql.Statement setup = opened.createStatement()) {
       setup.execute(
-          "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT '%s'".formatted(split.snapshotId().replace("'", "''")));
+          "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT '%s'"
+              .formatted(split.snapshotId().replace("'", "''")));
     } catch (SQLException failure) {
       if (!Set.of("22023", "42704").contains(String.valueOf(failure.getSQLState()))) {
         throw failure;
       }
       throw new QueryException(
           SqlState.SERIALIZATION_FAILURE,
-          "catalog \"%s\" no longer has the statement's snapshot, because its server or the statement's master has failed".formatted(endpoint.catalogName()),
+          "catalog \"%s\" no longer has the statement's snapshot, because its server or the statement's master has failed"
+              .formatted(endpoint.catalogName()),
           failure);
     }
     PreparedStatement prepared = opened.prepareStatement(query.getSql());
@@ -115,12 +121,18 @@ final class PostgresReader implements AutoCloseable {
         adaptFetchSize(source, byteCount / rowCount);
       }
     }
-    return rowCount == 0 ? Optional.empty() : Optional.of(new RowBatch(List.copyOf(vectors), rowCount));
+    return rowCount == 0
+        ? Optional.empty()
+        : Optional.of(new RowBatch(List.copyOf(vectors), rowCount));
   }
 
   /** The first fetch is small, so that a LIMIT or a table of large values reads little. */
   private void adaptFetchSize(ResultSet source, long rowBytes) throws SQLException {
-    fetchRowCount = Math.clamp(TARGET_FETCH_BYTES / Math.max(1, rowBytes), 1, Math.min(MAX_FETCH_ROW_COUNT, 2 * fetchRowCount));
+    fetchRowCount =
+        Math.clamp(
+            TARGET_FETCH_BYTES / Math.max(1, rowBytes),
+            1,
+            Math.min(MAX_FETCH_ROW_COUNT, 2 * fetchRowCount));
     source.setFetchSize(fetchRowCount);
   }
 

@@ -1,15 +1,15 @@
 package io.crossdock.connectors.postgres;
-import io.crossdock.execution.operator.SourceOperator;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.plan.PlanNode;
-import java.util.Optional;
-import io.crossdock.execution.operator.OperatorContext;
-import io.crossdock.execution.operator.Operator;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.storage.IoScheduler;
-import io.crossdock.execution.operator.FilterProjectOperator;
-import java.util.concurrent.CompletableFuture;
 
+import io.crossdock.execution.operator.FilterProjectOperator;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.RowBatch;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the scan's whole filter to the rows of a reader, which runs on a virtual thread. */
 final class PostgresScanOperator implements SourceOperator {
@@ -20,13 +20,20 @@ final class PostgresScanOperator implements SourceOperator {
   private @Nullable CompletableFuture<Optional<RowBatch>> pendingBatch;
   private boolean isFinished;
 
-  PostgresScanOperator(PlanNode.TableScan scan, PostgresReader reader, IoScheduler ioScheduler, OperatorContext context) {
+  PostgresScanOperator(
+      PlanNode.TableScan scan,
+      PostgresReader reader,
+      IoScheduler ioScheduler,
+      OperatorContext context) {
     this.reader = reader;
     this.ioScheduler = ioScheduler;
     this.context = context;
     filter =
         new FilterProjectOperator(
-            scan.columns().stream().map(PlanNode.ScanColumn::column).toList(), scan.filter(), scan.outputs(), context.getEvaluationContext());
+            scan.columns().stream().map(PlanNode.ScanColumn::column).toList(),
+            scan.filter(),
+            scan.outputs(),
+            context.getEvaluationContext());
   }
 
   @Override
@@ -36,7 +43,11 @@ final class PostgresScanOperator implements SourceOperator {
     }
     Optional<RowBatch> batch = pendingBatch == null ? Optional.empty() : pendingBatch.join();
     isFinished = pendingBatch != null && batch.isEmpty();
-    pendingBatch = isFinished ? null : ioScheduler.submitUnqueued(context.getIoClass(), context.getJobId(), reader::readBatch);
+    pendingBatch =
+        isFinished
+            ? null
+            : ioScheduler.submitUnqueued(
+                context.getIoClass(), context.getJobId(), reader::readBatch);
     if (batch.isEmpty()) {
       return null;
     }

@@ -170,7 +170,10 @@ final class MasterSession implements Session {
                 null);
         case Statement.Fetch fetch when !fetch.isMove() ->
             new PreparedStatement(parsed, types, getCursorColumns(fetch.cursorName()));
-        case Statement.Insert _, Statement.InsertForeign _, Statement.CreateTableAs _, Statement.ChangeRows _
+        case Statement.Insert _,
+            Statement.InsertForeign _,
+            Statement.CreateTableAs _,
+            Statement.ChangeRows _
             when !types.isEmpty() ->
             describeStatement(parsed, types);
         default -> new PreparedStatement(parsed, types, null);
@@ -346,7 +349,9 @@ final class MasterSession implements Session {
         parsed.statement() instanceof Statement.Explain explain
             ? explain.statement()
             : parsed.statement();
-    return StatementHandlers.isReadOnly(statement) || SqlTransaction.isTableWrite(statement) || statement instanceof Statement.InsertForeign
+    return StatementHandlers.isReadOnly(statement)
+            || SqlTransaction.isTableWrite(statement)
+            || statement instanceof Statement.InsertForeign
         ? parsed.sql()
         : parsed.sql().split("\\W", 2)[0];
   }

@@ -1,21 +1,16 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.vector.WorkloadClass;
-import io.crossdock.master.statement.query.StatementScope;
-import io.crossdock.master.result.StatementResult;
-import io.crossdock.sql.Statement;
-import io.crossdock.master.statement.query.PlannedQuery;
-import io.crossdock.master.statement.query.PlanEvaluator;
-import io.crossdock.master.result.MaterializedResult;
-import java.util.List;
-import io.crossdock.master.statement.foreign.ForeignWrite;
-import io.crossdock.master.statement.foreign.ForeignTable;
-import io.crossdock.master.statement.ddl.CatalogDefinitions;
-import io.crossdock.master.statement.authorization.AuditRule;
 import static io.crossdock.master.statement.StatementHandler.checkDuringExecution;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
 import static io.crossdock.master.statement.StatementHandler.requireSuperuser;
 import static io.crossdock.master.statement.StatementHandler.stageChange;
+
+import io.crossdock.master.result.MaterializedResult;
+import io.crossdock.master.result.StatementResult;
+import io.crossdock.master.statement.authorization.AuditRule;
+import io.crossdock.master.statement.ddl.CatalogDefinitions;
+import io.crossdock.sql.Statement;
+import java.util.List;
 
 /** The statements about the catalogs of other systems. */
 final class ForeignHandlers {
@@ -23,14 +18,23 @@ final class ForeignHandlers {
 
   static List<StatementHandler<?>> listHandlers() {
     return List.of(
-        handleStatement(Statement.CreateCatalog.class, requireSuperuser("create a catalog"), stageChange("CREATE CATALOG", CatalogDefinitions::createCatalog))
+        handleStatement(
+                Statement.CreateCatalog.class,
+                requireSuperuser("create a catalog"),
+                stageChange("CREATE CATALOG", CatalogDefinitions::createCatalog))
             .withAuditRule(AuditRule.WITH_OPTIONS),
-        handleStatement(Statement.DropCatalog.class, requireSuperuser("drop a catalog"), stageChange("DROP CATALOG", CatalogDefinitions::dropCatalog)),
+        handleStatement(
+            Statement.DropCatalog.class,
+            requireSuperuser("drop a catalog"),
+            stageChange("DROP CATALOG", CatalogDefinitions::dropCatalog)),
         handleStatement(
             Statement.GrantForeign.class,
             requireSuperuser("change the privileges in another catalog"),
-            stageChange(grant -> grant.isRevoke() ? "REVOKE" : "GRANT", CatalogDefinitions::grantPrivileges)),
-        handleStatement(Statement.InsertForeign.class, checkDuringExecution(), ForeignHandlers::insertRows)
+            stageChange(
+                grant -> grant.isRevoke() ? "REVOKE" : "GRANT",
+                CatalogDefinitions::grantPrivileges)),
+        handleStatement(
+                Statement.InsertForeign.class, checkDuringExecution(), ForeignHandlers::insertRows)
             .withAuditRule(AuditRule.NEVER));
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.metastore.access;
 
-import io.crossdock.sql.ForeignName;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
@@ -8,6 +7,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.TemporarySchema;
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;

@@ -1,10 +1,10 @@
 package io.crossdock.metastore.catalog;
-import io.crossdock.vector.SqlState;
-import io.crossdock.vector.QueryException;
-import io.crossdock.metadata.MetadataView;
-import java.util.Map;
-import io.crossdock.metadata.Keyspace;
 
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.Map;
 
 /**
  * The result of CREATE CATALOG.
@@ -12,7 +12,10 @@ import io.crossdock.metadata.Keyspace;
  * @param secretNames by option name. Each statement reads their current values
  */
 public record CatalogDefinition(
-    String name, String connectorName, Map<String, String> options, Map<String, String> secretNames) {
+    String name,
+    String connectorName,
+    Map<String, String> options,
+    Map<String, String> secretNames) {
   /** By name. */
   public static final Keyspace<CatalogDefinition> KEYSPACE =
       new Keyspace<>("foreign_catalogs", CatalogDefinition.class);
@@ -23,7 +26,8 @@ public record CatalogDefinition(
         .orElseThrow(() ->
             new QueryException(
                 SqlState.FEATURE_NOT_SUPPORTED,
-                "catalog \"%s\" does not exist, and references to other databases are not supported; see CREATE CATALOG".formatted(name)));
+                "catalog \"%s\" does not exist, and references to other databases are not supported; see CREATE CATALOG"
+                    .formatted(name)));
   }
 
   /** Throws 2BP01 if a catalog uses the secret. */
@@ -32,7 +36,8 @@ public record CatalogDefinition(
       if (catalog.secretNames.containsValue(secretName)) {
         throw new QueryException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop secret \"%s\" because catalog \"%s\" uses it; drop the catalog first, or use ALTER SECRET".formatted(secretName, catalog.name));
+            "cannot drop secret \"%s\" because catalog \"%s\" uses it; drop the catalog first, or use ALTER SECRET"
+                .formatted(secretName, catalog.name));
       }
     }
   }

@@ -1,9 +1,9 @@
 package io.crossdock.metastore.catalog;
 
-import io.crossdock.sql.ForeignName;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.Statement.Privilege;
 import java.util.List;
 

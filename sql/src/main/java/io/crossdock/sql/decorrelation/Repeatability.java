@@ -33,7 +33,8 @@ public final class Repeatability {
     }
     boolean isRepeatable =
         switch (node) {
-          case PlanNode.TableScan scan when scan.source() instanceof ScanSource.PostgresTable table ->
+          case PlanNode.TableScan scan
+              when scan.source() instanceof ScanSource.PostgresTable table ->
               table.hasStoredRows();
           case PlanNode.TableScan scan -> !(scan.source() instanceof ScanSource.Kafka);
           // Rows that tie in all their columns are interchangeable.

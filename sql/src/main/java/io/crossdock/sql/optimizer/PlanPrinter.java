@@ -175,7 +175,10 @@ public final class PlanPrinter {
               ? table.name()
               : "%s (sample of 1/%d)".formatted(table.name(), table.sampleInterval());
       case ScanSource.IcebergDeletes deletes ->
-          "%s deletes of %s".formatted(deletes.equalityFieldIds().isEmpty() ? "position" : "equality", deletes.table().name());
+          "%s deletes of %s"
+              .formatted(
+                  deletes.equalityFieldIds().isEmpty() ? "position" : "equality",
+                  deletes.table().name());
       case ScanSource.ParquetFiles files -> "read_parquet('" + files.pattern() + "')";
       case ScanSource.TextFiles files ->
           "%s files '%s'".formatted(files.format().kind(), files.pattern());

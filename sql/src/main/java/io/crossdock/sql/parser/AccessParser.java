@@ -1,8 +1,8 @@
 package io.crossdock.sql.parser;
 
-import io.crossdock.sql.ForeignName;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.Credential;
@@ -133,11 +133,13 @@ final class AccessParser {
     // A table can be called "catalog".
     if (cursor.isAt("catalog") && cursor.peekToken().getNext().isIdentifier()) {
       cursor.readToken();
-      return createForeignGrant(isRevoke, words, cursor.parseList(cursor::parseIdentifier), List.of());
+      return createForeignGrant(
+          isRevoke, words, cursor.parseList(cursor::parseIdentifier), List.of());
     }
     GrantTarget target = parseTarget();
     if (target == GrantTarget.TABLE && cursor.isAtForeignName()) {
-      return createForeignGrant(isRevoke, words, List.of(), cursor.parseList(cursor::parseForeignName));
+      return createForeignGrant(
+          isRevoke, words, List.of(), cursor.parseList(cursor::parseForeignName));
     }
     List<QualifiedName> names =
         cursor.parseList(() ->

@@ -1,12 +1,11 @@
 package io.crossdock.sql.parser;
 
-import java.util.stream.Stream;
-import io.crossdock.sql.ForeignName;
 import static io.crossdock.sql.syntax.SyntaxNodes.addAlias;
 import static io.crossdock.sql.syntax.SyntaxNodes.createCall;
 import static io.crossdock.sql.syntax.SyntaxNodes.createIdentifier;
 import static org.apache.calcite.sql.parser.SqlParserPos.ZERO;
 
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.AliasedJoin;
 import io.crossdock.sql.syntax.Construct;
@@ -31,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -349,7 +349,8 @@ final class FromParser {
   private SqlNode parseForeignTable() throws ParseException {
     ForeignName name = cursor.parseForeignName();
     if (cursor.isAt("(")
-        || Stream.of("version", "timestamp", "system_time").anyMatch(word -> cursor.isAt("for", word))) {
+        || Stream.of("version", "timestamp", "system_time")
+            .anyMatch(word -> cursor.isAt("for", word))) {
       throw QueryException.createUnsupported("a function or an earlier version in another catalog");
     }
     SqlNode item = new TableReference.Foreign(name).toIdentifier();

@@ -55,7 +55,10 @@ final class ScriptCommandParser {
     cursor.expectTokens("as");
     ParsedStatement body = statementParser.parseStatementWithText();
     return switch (body.statement()) {
-      case Statement.Query _, Statement.Insert _, Statement.InsertForeign _, Statement.ChangeRows _ ->
+      case Statement.Query _,
+          Statement.Insert _,
+          Statement.InsertForeign _,
+          Statement.ChangeRows _ ->
           new Statement.Prepare(name, types, body);
       default ->
           throw TokenCursor.createSyntaxError(

@@ -1,7 +1,7 @@
 package io.crossdock.sql.parser;
 
-import io.crossdock.sql.ForeignName;
 import com.google.common.base.Ascii;
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;

@@ -1,8 +1,8 @@
 package io.crossdock.sql.parser;
 
-import io.crossdock.sql.ForeignName;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.parser.SqlToken.Category;
 import io.crossdock.sql.syntax.ConstructCall;
@@ -161,7 +161,8 @@ abstract class TokenCursor {
     for (int i = 0; i < 2 && acceptTokens("."); i++) {
       if (name.schema() != null && !name.schema().equals(QualifiedName.DATABASE_NAME)) {
         throw QueryException.createUnsupported(
-            "a reference to the database or catalog \"%s\" in this position".formatted(name.schema()));
+            "a reference to the database or catalog \"%s\" in this position"
+                .formatted(name.schema()));
       }
       name = new QualifiedName(name.name(), parseLabel());
     }

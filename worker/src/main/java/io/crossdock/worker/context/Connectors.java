@@ -1,12 +1,12 @@
 package io.crossdock.worker.context;
 
-import io.crossdock.connectors.postgres.PostgresConnector;
 import io.crossdock.connectors.Connector;
 import io.crossdock.connectors.SeriesConnector;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.kafka.KafkaConnector;
 import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.connectors.parquet.ParquetConnector;
+import io.crossdock.connectors.postgres.PostgresConnector;
 import io.crossdock.connectors.text.TextConnector;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.MorselSource;
@@ -73,7 +73,8 @@ public final class Connectors {
 
   private Connector getConnector(ScanSource source) {
     return switch (source) {
-      case ScanSource.IcebergTable _, ScanSource.IcebergDeletes _, ScanSource.ParquetFiles _ -> parquet;
+      case ScanSource.IcebergTable _, ScanSource.IcebergDeletes _, ScanSource.ParquetFiles _ ->
+          parquet;
       case ScanSource.TextFiles _ -> text;
       case ScanSource.Kafka _ -> kafka;
       case ScanSource.PostgresTable _ -> postgres;

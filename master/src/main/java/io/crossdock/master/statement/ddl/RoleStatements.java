@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.ddl;
 
-import java.util.Set;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
@@ -24,6 +23,7 @@ import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -196,7 +196,8 @@ public final class RoleStatements {
   }
 
   /** Throws 42704 for a missing role. */
-  static List<Grants.Grant> listGrants(List<String> roleNames, Set<Statement.Privilege> privileges, StatementScope scope) {
+  static List<Grants.Grant> listGrants(
+      List<String> roleNames, Set<Statement.Privilege> privileges, StatementScope scope) {
     List<Grants.Grant> entries = new ArrayList<>();
     for (String roleName : roleNames) {
       if (!roleName.equals(Role.PUBLIC)) {

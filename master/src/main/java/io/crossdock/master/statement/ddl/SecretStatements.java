@@ -1,10 +1,10 @@
 package io.crossdock.master.statement.ddl;
 
-import io.crossdock.metastore.catalog.CatalogDefinition;
 import static io.crossdock.plan.SecretCipher.SECRET_OPTIONS;
 
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.catalog.CatalogDefinition;
 import io.crossdock.metastore.catalog.Secret;
 import io.crossdock.metastore.stream.SourceCredentials;
 import io.crossdock.plan.SecretCipher;

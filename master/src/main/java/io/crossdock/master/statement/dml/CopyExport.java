@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.dml;
 
-import java.time.ZoneOffset;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -26,6 +25,7 @@ import io.crossdock.vector.RowBatch;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

@@ -1,10 +1,10 @@
 package io.crossdock.master.statement.foreign;
-import java.util.Set;
-import io.crossdock.vector.QueryException;
-import io.crossdock.scheduler.MasterContext;
-import java.util.Map;
-import io.crossdock.metastore.catalog.CatalogDefinition;
 
+import io.crossdock.metastore.catalog.CatalogDefinition;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.vector.QueryException;
+import java.util.Map;
+import java.util.Set;
 
 /** A kind of system that CREATE CATALOG can name. See docs/connectors.md. */
 public interface CatalogConnector {
@@ -18,13 +18,16 @@ public interface CatalogConnector {
   void validateOptions(CatalogDefinition definition);
 
   /** {@code ciphertexts} has the values of the secret options. Does not block. */
-  ForeignCatalog openCatalog(CatalogDefinition definition, Map<String, String> ciphertexts, MasterContext context);
+  ForeignCatalog openCatalog(
+      CatalogDefinition definition, Map<String, String> ciphertexts, MasterContext context);
 
   static CatalogConnector getConnector(String name) {
     return switch (name) {
       case "iceberg" -> new IcebergConnector();
       case "postgresql" -> new PostgresConnector();
-      default -> throw QueryException.createUnsupported("the connector \"%s\"; the connectors are iceberg and postgresql".formatted(name));
+      default ->
+          throw QueryException.createUnsupported(
+              "the connector \"%s\"; the connectors are iceberg and postgresql".formatted(name));
     };
   }
 }

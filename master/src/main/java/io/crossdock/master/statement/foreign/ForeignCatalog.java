@@ -1,13 +1,11 @@
 package io.crossdock.master.statement.foreign;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
+
 import io.crossdock.sql.ForeignName;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
-
-/**
- * One statement's access to another system. Every method can block. See docs/connectors.md.
- */
+/** One statement's access to another system. Every method can block. See docs/connectors.md. */
 public interface ForeignCatalog {
   /** Returns the table's current version. It is called once for each table of a statement. */
   Optional<ForeignTable> findTable(ForeignName name);

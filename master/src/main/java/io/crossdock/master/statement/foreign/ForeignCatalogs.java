@@ -1,36 +1,39 @@
 package io.crossdock.master.statement.foreign;
-import io.crossdock.metastore.catalog.Secret;
+
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.metadata.MetadataView;
-import io.crossdock.scheduler.MasterContext;
+import io.crossdock.metastore.access.AccessControl;
+import io.crossdock.metastore.catalog.CatalogDefinition;
+import io.crossdock.metastore.catalog.Secret;
+import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
-import io.crossdock.metastore.garbage.SnapshotPins;
-import static java.util.Objects.requireNonNull;
-import java.util.concurrent.TimeoutException;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.sql.ForeignName;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.Statement;
+import io.crossdock.vector.CancellationCheck;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import io.crossdock.sql.Statement;
-import io.crossdock.vector.SqlState;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.sql.Relation;
-import io.crossdock.vector.QueryException;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import io.crossdock.sql.ForeignName;
-import java.util.concurrent.ExecutionException;
-import java.time.Duration;
-import io.crossdock.vector.DataType;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.metastore.catalog.CatalogDefinition;
-import io.crossdock.vector.CancellationCheck;
-import java.util.ArrayList;
-import io.crossdock.metastore.access.AccessControl;
 
-
-/** The other systems of one statement. All its references to a table get one version. Thread-safe. */
+/**
+ * The other systems of one statement. All its references to a table get one version. Thread-safe.
+ */
 public final class ForeignCatalogs {
   private static final Duration CANCELLATION_POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -55,7 +58,8 @@ public final class ForeignCatalogs {
     if (!hasOwner) {
       throw QueryException.createUnsupported("a PostgreSQL table in this kind of statement");
     }
-    PostgresDatabase database = (PostgresDatabase) requireNonNull(catalogs.get(source.endpoint().catalogName()));
+    PostgresDatabase database =
+        (PostgresDatabase) requireNonNull(catalogs.get(source.endpoint().catalogName()));
     return callCancellably(() -> database.planSplits(source));
   }
 
@@ -67,14 +71,18 @@ public final class ForeignCatalogs {
   }
 
   /** The check precedes every request, so a role learns nothing about other tables. */
-  public ForeignTable getTable(ForeignName name, Statement.Privilege privilege, MetadataView view, AccessControl access) {
+  public ForeignTable getTable(
+      ForeignName name, Statement.Privilege privilege, MetadataView view, AccessControl access) {
     ForeignCatalog catalog = getCatalog(name.catalog(), view);
     access.checkForeignTable(name, privilege);
     return tables.computeIfAbsent(
         name,
         _ ->
             callCancellably(() -> catalog.findTable(name))
-                .orElseThrow(() -> new QueryException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name))));
+                .orElseThrow(() ->
+                    new QueryException(
+                        SqlState.UNDEFINED_TABLE,
+                        "relation \"%s\" does not exist".formatted(name))));
   }
 
   private Relation listTables(String catalogName, MetadataView view, AccessControl access) {
@@ -86,10 +94,18 @@ public final class ForeignCatalogs {
             names.stream()
                 .filter(name ->
                     Stream.of(Statement.Privilege.SELECT, Statement.Privilege.INSERT)
-                        .anyMatch(privilege -> access.hasForeignPrivilege(new ForeignName(catalogName, schema, name), privilege)))
-                .forEach(name -> rows.add(Stream.of(catalogName, schema, name).<ScalarValue>map(ScalarValue::ofText).toList())));
+                        .anyMatch(privilege ->
+                            access.hasForeignPrivilege(
+                                new ForeignName(catalogName, schema, name), privilege)))
+                .forEach(name ->
+                    rows.add(
+                        Stream.of(catalogName, schema, name)
+                            .<ScalarValue>map(ScalarValue::ofText)
+                            .toList())));
     return new Relation.Rows(
-        Stream.of("table_catalog", "table_schema", "table_name").map(name -> new DataType.Field(name, DataType.TEXT)).toList(),
+        Stream.of("table_catalog", "table_schema", "table_name")
+            .map(name -> new DataType.Field(name, DataType.TEXT))
+            .toList(),
         rows);
   }
 
@@ -99,8 +115,10 @@ public final class ForeignCatalogs {
         name,
         _ -> {
           Map<String, String> ciphertexts = new HashMap<>(definition.secretNames());
-          ciphertexts.replaceAll((_, secretName) -> view.get(Secret.KEYSPACE, secretName).orElseThrow().ciphertext());
-          return CatalogConnector.getConnector(definition.connectorName()).openCatalog(definition, ciphertexts, context);
+          ciphertexts.replaceAll(
+              (_, secretName) -> view.get(Secret.KEYSPACE, secretName).orElseThrow().ciphertext());
+          return CatalogConnector.getConnector(definition.connectorName())
+              .openCatalog(definition, ciphertexts, context);
         });
   }
 

@@ -1,27 +1,27 @@
 package io.crossdock.master.statement.foreign;
-import io.crossdock.plan.table.WrittenFile;
-import io.crossdock.plan.table.WriteTarget;
-import java.util.UUID;
-import io.crossdock.sql.Statement;
-import io.crossdock.vector.SqlState;
-import io.crossdock.sql.api.SqlPlanner;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.catalog.RestCatalogClient;
-import io.crossdock.sql.Relation;
-import io.crossdock.vector.QueryException;
-import io.crossdock.scheduler.MasterContext;
-import io.crossdock.sql.LogicalPlan;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import io.crossdock.catalog.IcebergTable;
-import java.io.IOException;
-import io.crossdock.sql.ForeignName;
-import io.crossdock.metastore.transaction.ForeignCommit;
-import io.crossdock.catalog.FileLocations;
-import io.crossdock.plan.Expression;
-import io.crossdock.storage.BlobInfo;
 
+import io.crossdock.catalog.FileLocations;
+import io.crossdock.catalog.IcebergTable;
+import io.crossdock.catalog.RestCatalogClient;
+import io.crossdock.metastore.transaction.ForeignCommit;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.sql.ForeignName;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One version of a table of an Iceberg REST catalog. */
 final class ForeignIcebergTable implements ForeignTable {
@@ -34,7 +34,11 @@ final class ForeignIcebergTable implements ForeignTable {
   private final RestCatalogClient client;
   private final MasterContext context;
 
-  ForeignIcebergTable(ForeignName name, RestCatalogClient.Version loaded, RestCatalogClient client, MasterContext context) {
+  ForeignIcebergTable(
+      ForeignName name,
+      RestCatalogClient.Version loaded,
+      RestCatalogClient client,
+      MasterContext context) {
     this.name = name;
     this.client = client;
     this.context = context;
@@ -49,7 +53,8 @@ final class ForeignIcebergTable implements ForeignTable {
   private void checkOutsideWarehouse(String location) {
     if (FileLocations.isInside(location, context.config().warehouseLocation())) {
       throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE, "table \"%s\" is inside the cluster's warehouse".formatted(name));
+          SqlState.INVALID_PARAMETER_VALUE,
+          "table \"%s\" is inside the cluster's warehouse".formatted(name));
     }
   }
 
@@ -61,8 +66,10 @@ final class ForeignIcebergTable implements ForeignTable {
   }
 
   @Override
-  public LogicalPlan planInsert(SqlPlanner planner, Statement.InsertForeign insert, List<Expression.Literal> parameters) {
-    return planner.planInsert(insert.query(), version.getColumns(), insert.columnNames(), parameters);
+  public LogicalPlan planInsert(
+      SqlPlanner planner, Statement.InsertForeign insert, List<Expression.Literal> parameters) {
+    return planner.planInsert(
+        insert.query(), version.getColumns(), insert.columnNames(), parameters);
   }
 
   @Override
@@ -100,9 +107,12 @@ final class ForeignIcebergTable implements ForeignTable {
 
   private void deleteFiles(String directory) {
     try {
-      context.blobStore().deleteAll(context.blobStore().list(directory).stream().map(BlobInfo::location).toList());
+      context
+          .blobStore()
+          .deleteAll(context.blobStore().list(directory).stream().map(BlobInfo::location).toList());
     } catch (IOException | RuntimeException failure) {
-      LOGGER.warn("Could not delete the uncommitted files in {}: {}", directory, failure.toString());
+      LOGGER.warn(
+          "Could not delete the uncommitted files in {}: {}", directory, failure.toString());
     }
   }
 }

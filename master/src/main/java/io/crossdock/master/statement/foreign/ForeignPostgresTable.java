@@ -1,29 +1,31 @@
 package io.crossdock.master.statement.foreign;
 
 import com.google.common.base.Throwables;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.sql.Statement;
-import io.crossdock.vector.SqlState;
-import io.crossdock.sql.api.SqlPlanner;
-import io.crossdock.plan.ScanSource;
-import java.sql.SQLException;
-import io.crossdock.sql.Relation;
-import io.crossdock.vector.QueryException;
-import io.crossdock.sql.QualifiedName;
-import io.crossdock.plan.PostgresEndpoint;
-import io.crossdock.sql.LogicalPlan;
-import java.util.List;
-import java.io.IOException;
 import io.crossdock.metastore.transaction.ForeignCommit;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.PostgresEndpoint;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A relation of a PostgreSQL database. The master writes it with one COPY, in one transaction. */
-record ForeignPostgresTable(ScanSource.PostgresTable source, List<TableColumn> columns, PostgresDatabase database) implements ForeignTable {
+record ForeignPostgresTable(
+    ScanSource.PostgresTable source, List<TableColumn> columns, PostgresDatabase database)
+    implements ForeignTable {
   @Override
   public Relation getRelation() {
     database.addReadRelation(source);
@@ -32,25 +34,33 @@ record ForeignPostgresTable(ScanSource.PostgresTable source, List<TableColumn> c
 
   /** The plan has only the listed columns, so that PostgreSQL gives the others their defaults. */
   @Override
-  public LogicalPlan planInsert(SqlPlanner planner, Statement.InsertForeign insert, List<Expression.Literal> parameters) {
+  public LogicalPlan planInsert(
+      SqlPlanner planner, Statement.InsertForeign insert, List<Expression.Literal> parameters) {
     List<TableColumn> written = listWrittenColumns(insert.columnNames());
-    List<String> names = insert.columnNames().isEmpty() ? written.stream().map(TableColumn::name).toList() : insert.columnNames();
+    List<String> names =
+        insert.columnNames().isEmpty()
+            ? written.stream().map(TableColumn::name).toList()
+            : insert.columnNames();
     return planner.planInsert(insert.query(), written, names, parameters);
   }
 
   private List<TableColumn> listWrittenColumns(List<String> names) {
-    return columns.stream().filter(column -> names.isEmpty() || names.contains(column.name())).toList();
+    return columns.stream()
+        .filter(column -> names.isEmpty() || names.contains(column.name()))
+        .toList();
   }
 
   @Override
   public ForeignCommit writeRows(ForeignWrite write) {
     Connection connection = database.openConnection();
     AtomicBoolean isWriting = new AtomicBoolean(true);
-    write.getCancellation().addListener(_ -> {
-      if (isWriting.getAndSet(false)) {
-        PostgresEndpoint.abortConnection(connection);
-      }
-    });
+    write
+        .getCancellation()
+        .addListener(_ -> {
+          if (isWriting.getAndSet(false)) {
+            PostgresEndpoint.abortConnection(connection);
+          }
+        });
     try {
       copyRows(connection, write);
       isWriting.set(false);
@@ -77,11 +87,13 @@ record ForeignPostgresTable(ScanSource.PostgresTable source, List<TableColumn> c
     };
   }
 
-  private void copyRows(Connection connection, ForeignWrite write) throws SQLException, IOException {
+  private void copyRows(Connection connection, ForeignWrite write)
+      throws SQLException, IOException {
     String sql =
         listWrittenColumns(write.getColumnNames()).stream()
             .map(column -> QualifiedName.quoteIdentifier(column.name()))
-            .collect(Collectors.joining(", ", "COPY " + source.relationSql() + " (", ") FROM STDIN"));
+            .collect(
+                Collectors.joining(", ", "COPY " + source.relationSql() + " (", ") FROM STDIN"));
     // Closing the stream after a failure would end the COPY normally.
     PGCopyOutputStream output = new PGCopyOutputStream(connection.unwrap(PGConnection.class), sql);
     write.sendRows(output);
@@ -94,7 +106,10 @@ record ForeignPostgresTable(ScanSource.PostgresTable source, List<TableColumn> c
     } catch (SQLException failure) {
       QueryException error = source.endpoint().translateFailure(failure);
       throw error.getSqlState() == SqlState.IO_ERROR
-          ? new QueryException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the rows may or may not be committed: " + error.getMessage(), failure)
+          ? new QueryException(
+              SqlState.STATEMENT_COMPLETION_UNKNOWN,
+              "the rows may or may not be committed: " + error.getMessage(),
+              failure)
           : error;
     } finally {
       PostgresEndpoint.abortConnection(connection);

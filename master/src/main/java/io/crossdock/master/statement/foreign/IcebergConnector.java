@@ -1,17 +1,17 @@
 package io.crossdock.master.statement.foreign;
-import io.crossdock.vector.SqlState;
-import java.util.Set;
-import io.crossdock.plan.SecretCipher;
-import io.crossdock.catalog.RestCatalogClient;
-import io.crossdock.vector.QueryException;
-import java.util.Optional;
-import io.crossdock.scheduler.MasterContext;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import io.crossdock.sql.ForeignName;
-import io.crossdock.metastore.catalog.CatalogDefinition;
 
+import io.crossdock.catalog.RestCatalogClient;
+import io.crossdock.metastore.catalog.CatalogDefinition;
+import io.crossdock.plan.SecretCipher;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.sql.ForeignName;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /** The tables of an Iceberg REST catalog. */
 final class IcebergConnector implements CatalogConnector {
@@ -39,7 +39,8 @@ final class IcebergConnector implements CatalogConnector {
       checkUri(OAUTH_URI_OPTION, options.get(OAUTH_URI_OPTION));
     }
     if (definition.secretNames().size() > 1) {
-      throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "the options credential and token exclude each other");
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "the options credential and token exclude each other");
     }
   }
 
@@ -47,21 +48,26 @@ final class IcebergConnector implements CatalogConnector {
     if (!uri.matches("(?i)https?://[^@?#,\\s]+")) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "option %s must be one http or https URL without credentials and without a query".formatted(optionName));
+          "option %s must be one http or https URL without credentials and without a query"
+              .formatted(optionName));
     }
   }
 
   @Override
-  public ForeignCatalog openCatalog(CatalogDefinition definition, Map<String, String> ciphertexts, MasterContext context) {
+  public ForeignCatalog openCatalog(
+      CatalogDefinition definition, Map<String, String> ciphertexts, MasterContext context) {
     Map<String, String> properties = new HashMap<>();
     definition.options().forEach((name, value) -> properties.put(name.replace('_', '-'), value));
     SecretCipher cipher = new SecretCipher(context.config().nodeSecret());
     ciphertexts.forEach((name, value) -> properties.put(name, cipher.decryptValue(value)));
-    RestCatalogClient client = new RestCatalogClient(context.tableStore(), definition.name(), properties);
+    RestCatalogClient client =
+        new RestCatalogClient(context.tableStore(), definition.name(), properties);
     return new ForeignCatalog() {
       @Override
       public Optional<ForeignTable> findTable(ForeignName name) {
-        return client.findVersion(name.schema(), name.name()).map(version -> new ForeignIcebergTable(name, version, client, context));
+        return client
+            .findVersion(name.schema(), name.name())
+            .map(version -> new ForeignIcebergTable(name, version, client, context));
       }
 
       @Override

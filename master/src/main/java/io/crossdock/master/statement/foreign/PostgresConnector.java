@@ -1,12 +1,12 @@
 package io.crossdock.master.statement.foreign;
-import java.util.TreeMap;
-import java.util.Set;
-import io.crossdock.plan.SecretCipher;
+
+import io.crossdock.metastore.catalog.CatalogDefinition;
 import io.crossdock.plan.PostgresEndpoint;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.scheduler.MasterContext;
 import java.util.Map;
-import io.crossdock.metastore.catalog.CatalogDefinition;
-
+import java.util.Set;
+import java.util.TreeMap;
 
 /** The relations of one PostgreSQL database. */
 final class PostgresConnector implements CatalogConnector {
@@ -26,9 +26,12 @@ final class PostgresConnector implements CatalogConnector {
   }
 
   @Override
-  public ForeignCatalog openCatalog(CatalogDefinition definition, Map<String, String> ciphertexts, MasterContext context) {
+  public ForeignCatalog openCatalog(
+      CatalogDefinition definition, Map<String, String> ciphertexts, MasterContext context) {
     Map<String, String> options = new TreeMap<>(definition.options());
     options.putAll(ciphertexts);
-    return new PostgresDatabase(new PostgresEndpoint(definition.name(), options), new SecretCipher(context.config().nodeSecret()));
+    return new PostgresDatabase(
+        new PostgresEndpoint(definition.name(), options),
+        new SecretCipher(context.config().nodeSecret()));
   }
 }

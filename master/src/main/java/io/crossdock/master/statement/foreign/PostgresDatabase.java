@@ -1,28 +1,28 @@
 package io.crossdock.master.statement.foreign;
 
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.sql.api.SqlParser;
-import io.crossdock.plan.Split;
-import java.util.Set;
-import io.crossdock.plan.SecretCipher;
-import io.crossdock.plan.ScanSource;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import io.crossdock.vector.QueryException;
-import io.crossdock.sql.QualifiedName;
 import io.crossdock.plan.PostgresEndpoint;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.util.stream.IntStream;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SecretCipher;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ForeignName;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import java.sql.Connection;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One statement's access to a PostgreSQL database. All its scans import one snapshot, which a
@@ -39,8 +39,26 @@ final class PostgresDatabase implements ForeignCatalog {
   private static final int FIRST_VERSION_WITH_RANGE_SCANS = 14;
 
   private static final Set<String> SHARED_TYPE_NAMES =
-      Set.of("bool", "int2", "int4", "int8", "float4", "float8", "numeric", "text", "varchar", "bpchar", "bytea", "uuid", "date", "time",
-          "timestamp", "timestamptz", "interval", "json", "jsonb");
+      Set.of(
+          "bool",
+          "int2",
+          "int4",
+          "int8",
+          "float4",
+          "float8",
+          "numeric",
+          "text",
+          "varchar",
+          "bpchar",
+          "bytea",
+          "uuid",
+          "date",
+          "time",
+          "timestamp",
+          "timestamptz",
+          "interval",
+          "json",
+          "jsonb");
 
   private static final String RELATIONS_SQL =
       """
@@ -88,7 +106,10 @@ final class PostgresDatabase implements ForeignCatalog {
 
   @Override
   public Optional<ForeignTable> findTable(ForeignName name) {
-    String relationSql = QualifiedName.quoteIdentifier(name.schema()) + "." + QualifiedName.quoteIdentifier(name.name());
+    String relationSql =
+        QualifiedName.quoteIdentifier(name.schema())
+            + "."
+            + QualifiedName.quoteIdentifier(name.name());
     try (Connection connection = endpoint.openConnection(cipher)) {
       List<List<String>> sizes = queryRows(connection, SIZE_SQL, name.schema(), name.name());
       if (sizes.isEmpty()) {
@@ -97,10 +118,18 @@ final class PostgresDatabase implements ForeignCatalog {
       List<String> size = sizes.getFirst();
       ScanSource.PostgresTable source =
           size.getFirst().equals("t")
-              ? new ScanSource.PostgresTable(name.toString(), endpoint, relationSql, Long.parseLong(size.get(2)), Long.parseLong(size.get(1)))
-              : new ScanSource.PostgresTable(name.toString(), endpoint, relationSql, ASSUMED_VIEW_ROW_COUNT, -1);
+              ? new ScanSource.PostgresTable(
+                  name.toString(),
+                  endpoint,
+                  relationSql,
+                  Long.parseLong(size.get(2)),
+                  Long.parseLong(size.get(1)))
+              : new ScanSource.PostgresTable(
+                  name.toString(), endpoint, relationSql, ASSUMED_VIEW_ROW_COUNT, -1);
       List<TableColumn> columns =
-          queryRows(connection, COLUMNS_SQL, relationSql).stream().map(row -> convertColumn(row.get(0), row.get(1), row.get(2))).toList();
+          queryRows(connection, COLUMNS_SQL, relationSql).stream()
+              .map(row -> convertColumn(row.get(0), row.get(1), row.get(2)))
+              .toList();
       if (columns.isEmpty()) {
         throw QueryException.createUnsupported("tables without columns");
       }
@@ -133,7 +162,9 @@ final class PostgresDatabase implements ForeignCatalog {
               "SELECT nspname, relname %s AND nspname !~ '^pg_' AND nspname <> 'information_schema' AND has_table_privilege(c.oid, 'SELECT, INSERT')"
                   .formatted(RELATIONS_SQL))
           .stream()
-          .collect(Collectors.groupingBy(List::getFirst, Collectors.mapping(List::getLast, Collectors.toList())));
+          .collect(
+              Collectors.groupingBy(
+                  List::getFirst, Collectors.mapping(List::getLast, Collectors.toList())));
     } catch (SQLException failure) {
       throw endpoint.translateFailure(failure);
     }
@@ -146,12 +177,19 @@ final class PostgresDatabase implements ForeignCatalog {
 
   synchronized List<Split> planSplits(ScanSource.PostgresTable source) {
     String snapshot = exportSnapshot();
-    int splitCount = hasRangeScans ? Math.clamp(source.blockCount() / MIN_SPLIT_BLOCK_COUNT, 1, endpoint.getParallelism()) : 1;
+    int splitCount =
+        hasRangeScans
+            ? Math.clamp(source.blockCount() / MIN_SPLIT_BLOCK_COUNT, 1, endpoint.getParallelism())
+            : 1;
     long blockCount = Math.ceilDiv(source.blockCount(), splitCount);
     return IntStream.range(0, splitCount)
         .<Split>mapToObj(index ->
             new Split.Postgres(
-                snapshot, index, index * blockCount, index == splitCount - 1 ? null : (index + 1) * blockCount, 1 + source.rowCount() / splitCount))
+                snapshot,
+                index,
+                index * blockCount,
+                index == splitCount - 1 ? null : (index + 1) * blockCount,
+                1 + source.rowCount() / splitCount))
         .toList();
   }
 
@@ -169,14 +207,16 @@ final class PostgresDatabase implements ForeignCatalog {
           connection.close();
         }
         connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-        hasRangeScans = connection.getMetaData().getDatabaseMajorVersion() >= FIRST_VERSION_WITH_RANGE_SCANS;
+        hasRangeScans =
+            connection.getMetaData().getDatabaseMajorVersion() >= FIRST_VERSION_WITH_RANGE_SCANS;
       }
       for (String relationSql : unlockedRelations) {
         var _ = queryRows(connection, "SELECT FROM %s LIMIT 0".formatted(relationSql));
       }
       unlockedRelations.clear();
       if (snapshotId == null) {
-        snapshotId = queryRows(connection, "SELECT pg_catalog.pg_export_snapshot()").getFirst().getFirst();
+        snapshotId =
+            queryRows(connection, "SELECT pg_catalog.pg_export_snapshot()").getFirst().getFirst();
       }
       return snapshotId;
     } catch (SQLException failure) {
@@ -192,7 +232,8 @@ final class PostgresDatabase implements ForeignCatalog {
     }
   }
 
-  private static List<List<String>> queryRows(Connection connection, String sql, String... parameters) throws SQLException {
+  private static List<List<String>> queryRows(
+      Connection connection, String sql, String... parameters) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setString(index + 1, parameters[index]);

@@ -110,7 +110,10 @@ public final class AnalyzedPlanPrinter {
           scope.getAccessControl().canActAs(null);
       case ScanSource.IcebergTable table -> canSelect(table.name(), scope);
       case ScanSource.Kafka kafka -> canSelect(kafka.definition().name(), scope);
-      case ScanSource.IcebergDeletes _, ScanSource.PostgresTable _, ScanSource.ParquetFiles _, ScanSource.TextFiles _ ->
+      case ScanSource.IcebergDeletes _,
+          ScanSource.PostgresTable _,
+          ScanSource.ParquetFiles _,
+          ScanSource.TextFiles _ ->
           scope.getAccessControl().canActAs(null);
       case ScanSource.Series _ -> true;
     };

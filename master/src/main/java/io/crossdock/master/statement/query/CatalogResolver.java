@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.sql.ForeignName;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -21,6 +20,7 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation.Rows;
@@ -439,7 +439,9 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   public io.crossdock.sql.Relation resolveForeignTable(ForeignName name) {
     addUnversionedInput("a table of another catalog");
     markHiddenScanUnless(access -> access.hasForeignPrivilege(name, Statement.Privilege.SELECT));
-    return scope.getForeignCatalogs().resolveRelation(name, scope.transaction(), scope.getAccessControl());
+    return scope
+        .getForeignCatalogs()
+        .resolveRelation(name, scope.transaction(), scope.getAccessControl());
   }
 
   private Scan resolveTextFiles(TextFormat.Kind kind, String pattern, Map<String, String> options) {

@@ -1,9 +1,9 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.master.statement.foreign.ForeignCatalogs;
 import io.crossdock.catalog.InputFormat;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.master.statement.foreign.ForeignCatalogs;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TextFormat;

@@ -1,22 +1,22 @@
 package io.crossdock.master.statement.query;
+
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableStore;
-import io.crossdock.plan.TableStatistics;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.plan.Split;
-import io.crossdock.plan.SortKey;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.ScanPlanner;
-import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.vector.RowBatch;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.FileBuckets;
+import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.scan.ScanInput;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.RowBatch;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.crossdock.plan.KeyBounds;
-import io.crossdock.catalog.IcebergTable;
-import io.crossdock.plan.FileBuckets;
-import io.crossdock.plan.Column;
-
 
 /** Plans the scans of Iceberg tables, from their manifests. */
 record IcebergScanPlanner(TableStore store) implements ScanPlanner {

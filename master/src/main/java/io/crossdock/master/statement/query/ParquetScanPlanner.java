@@ -1,14 +1,14 @@
 package io.crossdock.master.statement.query;
-import io.crossdock.plan.TableStatistics;
-import io.crossdock.plan.Split;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.ScanPlanner;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.catalog.ParquetFileSet;
-import java.util.List;
-import io.crossdock.plan.KeyBounds;
-import io.crossdock.plan.Column;
 
+import io.crossdock.catalog.ParquetFileSet;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.KeyBounds;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.TableStatistics;
+import java.util.List;
 
 /** Plans the scans of {@code read_parquet}, from the footers of its files. */
 record ParquetScanPlanner(ParquetFileSet files) implements ScanPlanner {

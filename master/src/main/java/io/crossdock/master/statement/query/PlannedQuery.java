@@ -1,7 +1,7 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.master.statement.foreign.ForeignTable;
 import io.crossdock.master.result.ResultColumn;
+import io.crossdock.master.statement.foreign.ForeignTable;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
@@ -85,7 +85,8 @@ public record PlannedQuery(
       }
       case Statement.InsertForeign insert -> {
         ForeignTable table = scope.getInsertedTable(insert);
-        yield Optional.of(runPlanner(scope, planner -> table.planInsert(planner, insert, parameters)));
+        yield Optional.of(
+            runPlanner(scope, planner -> table.planInsert(planner, insert, parameters)));
       }
       default -> Optional.empty();
     };

@@ -12,7 +12,6 @@ import io.crossdock.plan.SortKey;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
@@ -48,15 +47,20 @@ record SourceScanPlanner(
     return switch (source) {
       case ScanSource.IcebergTable _ -> new IcebergScanPlanner(files);
       case ScanSource.IcebergDeletes(ScanSource.IcebergTable table, List<Integer> fieldIds) ->
-          SplitListPlanner.ofSplits(
-              () -> files.loadTable(table.metadataLocation()).getForeignDeletes().planSplits(fieldIds));
-      case ScanSource.ParquetFiles(String pattern) -> new ParquetScanPlanner(listings.openParquetFiles(pattern));
+          SplitListPlanner.ofSplits(() ->
+              files.loadTable(table.metadataLocation()).getForeignDeletes().planSplits(fieldIds));
+      case ScanSource.ParquetFiles(String pattern) ->
+          new ParquetScanPlanner(listings.openParquetFiles(pattern));
       case ScanSource.TextFiles text -> SplitListPlanner.ofSplits(() -> planTextSplits(text));
       case ScanSource.Kafka kafka ->
-          new SplitListPlanner(() -> ASSUMED_TOPIC_ROWS, () -> listings.planSourceSplits(kafka.definition(), streams));
+          new SplitListPlanner(
+              () -> ASSUMED_TOPIC_ROWS,
+              () -> listings.planSourceSplits(kafka.definition(), streams));
       case ScanSource.PostgresTable table ->
-          new SplitListPlanner(table::rowCount, () -> listings.getForeignCatalogs().planSplits(table));
-      case ScanSource.Series series -> new SplitListPlanner(series::count, () -> planSeriesSplits(series));
+          new SplitListPlanner(
+              table::rowCount, () -> listings.getForeignCatalogs().planSplits(table));
+      case ScanSource.Series series ->
+          new SplitListPlanner(series::count, () -> planSeriesSplits(series));
     };
   }
 
@@ -154,7 +158,9 @@ record SourceScanPlanner(
 
   private List<Split> planTextSplits(ScanSource.TextFiles source) {
     int coreCount = membership.getLiveWorkers().stream().mapToInt(LiveWorker::coreCount).sum();
-    return TextFilePlanner.planSplits(source, listings, coreCount).stream().<Split>map(Split.File::new).toList();
+    return TextFilePlanner.planSplits(source, listings, coreCount).stream()
+        .<Split>map(Split.File::new)
+        .toList();
   }
 
   private List<Split> planSeriesSplits(ScanSource.Series series) {
@@ -163,7 +169,8 @@ record SourceScanPlanner(
             Math.ceilDiv(MIN_SERIES_SPLIT_ROWS, sizeFactor),
             Math.ceilDiv(series.count(), MAX_SERIES_SPLITS));
     return LongStream.range(0, Math.ceilDiv(series.count(), splitRows))
-        .<Split>mapToObj(i -> new Split.Series(i * splitRows, Math.min(splitRows, series.count() - i * splitRows)))
+        .<Split>mapToObj(i ->
+            new Split.Series(i * splitRows, Math.min(splitRows, series.count() - i * splitRows)))
         .toList();
   }
 }

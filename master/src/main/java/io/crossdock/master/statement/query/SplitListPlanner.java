@@ -1,17 +1,18 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.plan.TableStatistics;
-import java.util.function.Supplier;
-import io.crossdock.plan.Split;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.PlanNode;
-import java.util.Map;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.TableStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Plans the scans of a source that has only a size, and the same splits for every filter. */
-record SplitListPlanner(LongSupplier rowCounter, Supplier<List<Split>> splitLister) implements ScanPlanner {
+record SplitListPlanner(LongSupplier rowCounter, Supplier<List<Split>> splitLister)
+    implements ScanPlanner {
   /** For a source whose splits are cheap to list. */
   static SplitListPlanner ofSplits(Supplier<List<Split>> splitLister) {
     return new SplitListPlanner(

@@ -1,12 +1,12 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.master.statement.foreign.ForeignTable;
-import io.crossdock.master.statement.foreign.ForeignCatalogs;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableEdit;
+import io.crossdock.master.statement.foreign.ForeignCatalogs;
+import io.crossdock.master.statement.foreign.ForeignTable;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
@@ -148,8 +148,19 @@ public record StatementScope(
   public StatementScope withTransaction(MetadataTransaction view) {
     return view == transaction
         ? this
-        : new StatementScope(services, view, userName, settings, startTime, statementTime, scheduledTime, _ -> {}, null, temporaryAccess,
-            new FileListings(services.context().tableStore(), getForeignCatalogs()), null);
+        : new StatementScope(
+            services,
+            view,
+            userName,
+            settings,
+            startTime,
+            statementTime,
+            scheduledTime,
+            _ -> {},
+            null,
+            temporaryAccess,
+            new FileListings(services.context().tableStore(), getForeignCatalogs()),
+            null);
   }
 
   public StatementScope withSetting(String name, String value) {
@@ -196,7 +207,8 @@ public record StatementScope(
 
   /** Returns the target of {@code insert}, after checking the user's privilege. */
   public ForeignTable getInsertedTable(Statement.InsertForeign insert) {
-    return getForeignCatalogs().getTable(insert.table(), Statement.Privilege.INSERT, transaction, getAccessControl());
+    return getForeignCatalogs()
+        .getTable(insert.table(), Statement.Privilege.INSERT, transaction, getAccessControl());
   }
 
   public AccessControl getAccessControl() {

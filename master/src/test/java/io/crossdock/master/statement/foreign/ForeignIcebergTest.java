@@ -1,24 +1,17 @@
 package io.crossdock.master.statement.foreign;
 
-import java.util.UUID;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import io.crossdock.master.session.Session;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.io.IOException;
-import java.nio.file.Files;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.crossdock.master.InProcessCluster;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import io.crossdock.master.session.Session;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
@@ -27,6 +20,14 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Iceberg's library changes the tables, as another engine would. */
 @Timeout(300)
@@ -36,7 +37,8 @@ class ForeignIcebergTest {
           NestedField.optional(1, "id", Types.IntegerType.get()),
           NestedField.optional(2, "hub", Types.StringType.get()),
           NestedField.optional(3, "weight", Types.IntegerType.get()));
-  private static final PartitionSpec BY_HUB = PartitionSpec.builderFor(SCHEMA).identity("hub").build();
+  private static final PartitionSpec BY_HUB =
+      PartitionSpec.builderFor(SCHEMA).identity("hub").build();
 
   @TempDir static Path clusterDirectory;
   @TempDir static Path lakeDirectory;
@@ -94,8 +96,14 @@ class ForeignIcebergTest {
     DataFile first = appendRows(table, null, "(1, 'a', 1), (2, 'a', 2), (3, 'a', 3)");
     appendRows(table, null, "(4, 'a', 4), (5, 'a', 5)");
     Path path = lakeDirectory.resolve("positions.parquet");
-    runSql(session, "COPY (SELECT '%s' AS file_path, 1::bigint AS pos) TO '%s' (FORMAT parquet)".formatted(first.location(), path));
-    table.newRowDelta().addDeletes(describeDeletes(table, null, path).ofPositionDeletes().build()).commit();
+    runSql(
+        session,
+        "COPY (SELECT '%s' AS file_path, 1::bigint AS pos) TO '%s' (FORMAT parquet)"
+            .formatted(first.location(), path));
+    table
+        .newRowDelta()
+        .addDeletes(describeDeletes(table, null, path).ofPositionDeletes().build())
+        .commit();
     assertRows("SELECT id FROM lake.sales.positions", "1", "3", "4", "5");
     assertRows("SELECT count(*) FROM lake.sales.positions", "4");
   }
@@ -116,7 +124,13 @@ class ForeignIcebergTest {
 
     // A delete file without a partition applies to all, also after its column is dropped.
     table.updateSpec().removeField("hub").commit();
-    table.newRowDelta().addDeletes(describeDeletes(table, null, writeRows("(0, '', 50), (0, '', 20)")).ofEqualityDeletes(3).build()).commit();
+    table
+        .newRowDelta()
+        .addDeletes(
+            describeDeletes(table, null, writeRows("(0, '', 50), (0, '', 20)"))
+                .ofEqualityDeletes(3)
+                .build())
+        .commit();
     table.updateSchema().deleteColumn("weight").commit();
     assertRows("TABLE lake.sales.upserts", "1|Kiel", "1|Ulm");
   }
@@ -124,12 +138,16 @@ class ForeignIcebergTest {
   @Test
   void insertCommitsWithItsTransactionOrNotAtAll() {
     Table table = catalog.createTable("scores", SCHEMA, BY_HUB, 2);
-    String insert = "INSERT INTO lake.sales.scores (id, hub) SELECT i, 'h' || i % 2 FROM generate_series(1, 4) t(i)";
+    String insert =
+        "INSERT INTO lake.sales.scores (id, hub) SELECT i, 'h' || i % 2 FROM generate_series(1, 4) t(i)";
     runSql(session, "CREATE TABLE local_scores (id int)");
     runSql(session, "BEGIN; %s; ROLLBACK".formatted(insert));
     assertSqlState(session, insert + "; INSERT INTO local_scores VALUES (1)", "25001");
     assertSqlState(session, "INSERT INTO local_scores VALUES (1); " + insert, "25001");
-    assertSqlState(session, "INSERT INTO lake.sales.scores (id) SELECT 1 / (i - 2) FROM generate_series(1, 4) t(i)", "22012");
+    assertSqlState(
+        session,
+        "INSERT INTO lake.sales.scores (id) SELECT 1 / (i - 2) FROM generate_series(1, 4) t(i)",
+        "22012");
     assertSqlState(session, "CREATE JOB scoring AS " + insert, "0A000");
     assertThat(table.snapshots()).isEmpty();
     assertRows("TABLE local_scores");
@@ -137,7 +155,8 @@ class ForeignIcebergTest {
     runSql(session, "BEGIN; %s; SAVEPOINT s; ROLLBACK TO s; COMMIT".formatted(insert));
     runSql(session, insert);
     assertThat(table.snapshots()).hasSize(2);
-    assertRows("SELECT hub, count(*), sum(id) FROM lake.sales.scores GROUP BY hub", "h0|4|12", "h1|4|8");
+    assertRows(
+        "SELECT hub, count(*), sum(id) FROM lake.sales.scores GROUP BY hub", "h0|4|12", "h1|4|8");
   }
 
   @Test
@@ -175,7 +194,8 @@ class ForeignIcebergTest {
       }
       runSql(session, "GRANT SELECT ON shared.sales.granted TO ana");
       assertThat(runSql(ana, "TABLE shared.sales.granted")).isEmpty();
-      assertThat(runSql(ana, "TABLE shared.information_schema.tables")).containsExactly("shared|sales|granted");
+      assertThat(runSql(ana, "TABLE shared.information_schema.tables"))
+          .containsExactly("shared|sales|granted");
       assertSqlState(ana, "TABLE shared.sales.hidden", "42501");
       assertSqlState(ana, "INSERT INTO shared.sales.granted VALUES (1)", "42501");
 
@@ -199,8 +219,11 @@ class ForeignIcebergTest {
     runSql(session, "ALTER SECRET rotated AS '%s'".formatted(MockRestCatalog.TOKEN));
     assertRows("TABLE rotating.sales.guarded");
     assertSqlState(session, "DROP SECRET rotated", "2BP01");
-    for (String options : List.of("uri = 'http://127.0.0.1:1', token = 'text'", "uri = 'http://ana:text@127.0.0.1:1'")) {
-      assertSqlState(session, "CREATE CATALOG plain USING iceberg WITH (%s)".formatted(options), "22023");
+    for (String options :
+        List.of(
+            "uri = 'http://127.0.0.1:1', token = 'text'", "uri = 'http://ana:text@127.0.0.1:1'")) {
+      assertSqlState(
+          session, "CREATE CATALOG plain USING iceberg WITH (%s)".formatted(options), "22023");
     }
     assertRows("SELECT connector FROM system.catalogs WHERE name = 'rotating'", "iceberg");
   }
@@ -220,7 +243,10 @@ class ForeignIcebergTest {
   }
 
   private static void createCatalog(String name, String secretName) {
-    runSql(session, "CREATE CATALOG %s USING iceberg WITH (type = 'rest', uri = '%s', token = SECRET %s)".formatted(name, catalog.getUrl(), secretName));
+    runSql(
+        session,
+        "CREATE CATALOG %s USING iceberg WITH (type = 'rest', uri = '%s', token = SECRET %s)"
+            .formatted(name, catalog.getUrl(), secretName));
   }
 
   private static void assertRows(String query, String... expectedRows) {
@@ -232,30 +258,44 @@ class ForeignIcebergTest {
     runSql(session, "CREATE TABLE staged (id int, hub text, weight int)");
     runSql(session, "INSERT INTO staged VALUES " + values);
     String location = runSql(session, "SELECT file_path FROM \"staged$files\"").getFirst();
-    Path copy = Files.copy(Path.of(location.replaceFirst("^file:", "")), lakeDirectory.resolve(UUID.randomUUID() + ".parquet"));
+    Path copy =
+        Files.copy(
+            Path.of(location.replaceFirst("^file:", "")),
+            lakeDirectory.resolve(UUID.randomUUID() + ".parquet"));
     runSql(session, "DROP TABLE staged");
     return copy;
   }
 
-  private static DataFile appendRows(Table table, @Nullable String hub, String values) throws IOException {
+  private static DataFile appendRows(Table table, @Nullable String hub, String values)
+      throws IOException {
     DataFile file = createDataFile(table, hub, values);
     table.newAppend().appendFile(file).commit();
     return file;
   }
 
-  private static DataFile createDataFile(Table table, @Nullable String hub, String values) throws IOException {
+  private static DataFile createDataFile(Table table, @Nullable String hub, String values)
+      throws IOException {
     Path path = writeRows(values);
-    DataFiles.Builder builder = DataFiles.builder(table.spec()).withPath(path.toString()).withFileSizeInBytes(Files.size(path)).withRecordCount(countRows(path));
+    DataFiles.Builder builder =
+        DataFiles.builder(table.spec())
+            .withPath(path.toString())
+            .withFileSizeInBytes(Files.size(path))
+            .withRecordCount(countRows(path));
     return (hub == null ? builder : builder.withPartitionPath("hub=" + hub)).build();
   }
 
-  private static FileMetadata.Builder describeDeletes(Table table, @Nullable String hub, Path path) throws IOException {
+  private static FileMetadata.Builder describeDeletes(Table table, @Nullable String hub, Path path)
+      throws IOException {
     FileMetadata.Builder builder =
-        FileMetadata.deleteFileBuilder(table.spec()).withPath(path.toString()).withFileSizeInBytes(Files.size(path)).withRecordCount(countRows(path));
+        FileMetadata.deleteFileBuilder(table.spec())
+            .withPath(path.toString())
+            .withFileSizeInBytes(Files.size(path))
+            .withRecordCount(countRows(path));
     return hub == null ? builder : builder.withPartitionPath("hub=" + hub);
   }
 
   private static long countRows(Path path) {
-    return Long.parseLong(runSql(session, "SELECT count(*) FROM read_parquet('%s')".formatted(path)).getFirst());
+    return Long.parseLong(
+        runSql(session, "SELECT count(*) FROM read_parquet('%s')".formatted(path)).getFirst());
   }
 }

@@ -1,16 +1,17 @@
 package io.crossdock.master.statement.foreign;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Path;
-import java.util.Map;
-import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.File;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.PartitionSpec;
@@ -29,12 +30,16 @@ import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 
-/** An Iceberg REST catalog of local tables in the namespace "sales", for the bearer token {@link #TOKEN}. */
+/**
+ * An Iceberg REST catalog of local tables in the namespace "sales", for the bearer token {@link
+ * #TOKEN}.
+ */
 final class MockRestCatalog implements AutoCloseable {
   static final String TOKEN = "token-4711";
   private static final String TABLES_PATH = "/v1/namespaces/sales/tables";
 
-  private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
   private final Path directory;
   private final Map<String, LocalOperations> tables = new ConcurrentHashMap<>();
   private volatile Runnable loadListener = () -> {};
@@ -56,7 +61,10 @@ final class MockRestCatalog implements AutoCloseable {
     operations.commit(
         null,
         TableMetadata.newTableMetadata(
-            schema, spec, directory.resolve(name).toString(), Map.of("format-version", Integer.toString(formatVersion))));
+            schema,
+            spec,
+            directory.resolve(name).toString(),
+            Map.of("format-version", Integer.toString(formatVersion))));
     tables.put(name, operations);
     return new BaseTable(operations, name);
   }
@@ -74,19 +82,24 @@ final class MockRestCatalog implements AutoCloseable {
   private void handleRequest(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     String authorization = exchange.getRequestHeaders().getFirst("Authorization");
-    LocalOperations table = path.startsWith(TABLES_PATH + "/") ? tables.get(path.substring(TABLES_PATH.length() + 1)) : null;
+    LocalOperations table =
+        path.startsWith(TABLES_PATH + "/")
+            ? tables.get(path.substring(TABLES_PATH.length() + 1))
+            : null;
     if (!("Bearer " + TOKEN).equals(authorization)) {
       sendError(exchange, 401, "NotAuthorizedException", "invalid header " + authorization);
     } else if (path.equals("/v1/config")) {
       sendResponse(exchange, 200, "{\"defaults\": {}, \"overrides\": {}}");
     } else if (path.equals("/v1/namespaces")) {
       boolean hasParent = String.valueOf(exchange.getRequestURI().getQuery()).contains("parent=");
-      sendResponse(exchange, 200, "{\"namespaces\": [%s]}".formatted(hasParent ? "" : "[\"sales\"]"));
+      sendResponse(
+          exchange, 200, "{\"namespaces\": [%s]}".formatted(hasParent ? "" : "[\"sales\"]"));
     } else if (path.equals(TABLES_PATH)) {
       sendResponse(
           exchange,
           200,
-          tables.keySet().stream().map("{\"namespace\": [\"sales\"], \"name\": \"%s\"}"::formatted)
+          tables.keySet().stream()
+              .map("{\"namespace\": [\"sales\"], \"name\": \"%s\"}"::formatted)
               .collect(Collectors.joining(",", "{\"identifiers\": [", "]}")));
     } else if (table == null) {
       sendError(exchange, 404, "NoSuchTableException", "no such table");
@@ -100,7 +113,9 @@ final class MockRestCatalog implements AutoCloseable {
   }
 
   private void commitUpdates(HttpExchange exchange, LocalOperations table) throws IOException {
-    UpdateTableRequest request = UpdateTableRequestParser.fromJson(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+    UpdateTableRequest request =
+        UpdateTableRequestParser.fromJson(
+            new String(exchange.getRequestBody().readAllBytes(), UTF_8));
     TableMetadata base = table.current();
     try {
       request.requirements().forEach(requirement -> requirement.validate(base));
@@ -119,14 +134,21 @@ final class MockRestCatalog implements AutoCloseable {
   }
 
   private static String formatTable(LocalOperations table) {
-    return LoadTableResponseParser.toJson(LoadTableResponse.builder().withTableMetadata(table.current()).build());
+    return LoadTableResponseParser.toJson(
+        LoadTableResponse.builder().withTableMetadata(table.current()).build());
   }
 
-  private static void sendError(HttpExchange exchange, int statusCode, String type, String message) throws IOException {
-    sendResponse(exchange, statusCode, "{\"error\": {\"code\": %d, \"type\": \"%s\", \"message\": \"%s\"}}".formatted(statusCode, type, message));
+  private static void sendError(HttpExchange exchange, int statusCode, String type, String message)
+      throws IOException {
+    sendResponse(
+        exchange,
+        statusCode,
+        "{\"error\": {\"code\": %d, \"type\": \"%s\", \"message\": \"%s\"}}"
+            .formatted(statusCode, type, message));
   }
 
-  private static void sendResponse(HttpExchange exchange, int statusCode, String body) throws IOException {
+  private static void sendResponse(HttpExchange exchange, int statusCode, String body)
+      throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(statusCode, 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));
