@@ -103,7 +103,7 @@ public final class RestCatalogClient {
                 LocationUtil.stripTrailingSlash(
                     metadata.property(
                         TableProperties.WRITE_DATA_LOCATION, metadata.location() + "/data"))));
-      } catch (NoSuchTableException | NoSuchNamespaceException _) {
+      } catch (NoSuchTableException | NoSuchNamespaceException ignored) {
         return Optional.empty();
       }
     });
