@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -352,7 +353,7 @@ final class StageRun {
     for (StageLayout.TaskInput input : layout.tasks()) {
       tasks.add(new Task(tasks.size(), input));
     }
-    if (copyOutput != null) {
+    if (copyOutput != null && !isScanOfBuild()) {
       copyOutput.listSkippedTasks().mapToObj(tasks::get).forEach(this::commitWithoutRows);
     } else if (isOutputEmpty) {
       tasks.forEach(this::commitWithoutRows);
@@ -421,6 +422,20 @@ final class StageRun {
 
   boolean hasOutputs() {
     return outputCount > 0;
+  }
+
+  /** Returns whether the stage's rows become the buckets of a projection. */
+  boolean isScanOfBuild() {
+    BucketedCopy copy = stage.copy();
+    return copy != null && copy.build() != null;
+  }
+
+  /**
+   * Returns whether two attempts may process the same rows at once. Those of a build would mix two
+   * orders of the rows in one stored bucket, which then fails its checksums on both replicas.
+   */
+  boolean allowsSpeculation() {
+    return inputs.stream().noneMatch(StageRun::isScanOfBuild);
   }
 
   /** Considers only the committed tasks. The rows of a copy are in no output. */

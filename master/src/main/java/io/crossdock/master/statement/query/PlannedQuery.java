@@ -1,6 +1,7 @@
 package io.crossdock.master.statement.query;
 
 import io.crossdock.master.result.ResultColumn;
+import io.crossdock.master.statement.foreign.ForeignTable;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
@@ -81,6 +82,11 @@ public record PlannedQuery(
                 scope,
                 planner ->
                     planner.planInsert(insert.query(), columns, insert.columnNames(), parameters)));
+      }
+      case Statement.InsertForeign insert -> {
+        ForeignTable table = scope.getInsertedTable(insert);
+        yield Optional.of(
+            runPlanner(scope, planner -> table.planInsert(planner, insert, parameters)));
       }
       default -> Optional.empty();
     };

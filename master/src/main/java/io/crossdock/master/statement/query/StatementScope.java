@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableEdit;
+import io.crossdock.master.statement.foreign.ForeignCatalogs;
+import io.crossdock.master.statement.foreign.ForeignTable;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
@@ -86,7 +88,7 @@ public record StatementScope(
         noticeSink,
         null,
         null,
-        new FileListings(services.context().tableStore()),
+        new FileListings(services.context().tableStore(), new ForeignCatalogs(services.context())),
         null);
   }
 
@@ -146,9 +148,19 @@ public record StatementScope(
   public StatementScope withTransaction(MetadataTransaction view) {
     return view == transaction
         ? this
-        : new StatementScope(services, view, userName, settings, startTime, scheduledTime, _ -> {})
-            .withStatementTime(statementTime)
-            .withTemporaryAccess(temporaryAccess);
+        : new StatementScope(
+            services,
+            view,
+            userName,
+            settings,
+            startTime,
+            statementTime,
+            scheduledTime,
+            _ -> {},
+            null,
+            temporaryAccess,
+            new FileListings(services.context().tableStore(), getForeignCatalogs()),
+            null);
   }
 
   public StatementScope withSetting(String name, String value) {
@@ -187,6 +199,16 @@ public record StatementScope(
   /** See {@link Role#id}. */
   public @Nullable String getRoleId() {
     return Role.findId(transaction, userName);
+  }
+
+  public ForeignCatalogs getForeignCatalogs() {
+    return fileListings.getForeignCatalogs();
+  }
+
+  /** Returns the target of {@code insert}, after checking the user's privilege. */
+  public ForeignTable getInsertedTable(Statement.InsertForeign insert) {
+    return getForeignCatalogs()
+        .getTable(insert.table(), Statement.Privilege.INSERT, transaction, getAccessControl());
   }
 
   public AccessControl getAccessControl() {
