@@ -2,21 +2,21 @@ package io.crossdock.connectors.parquet;
 
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.Blob;
+import io.crossdock.storage.BlobLocations;
 import io.crossdock.storage.DeletedFiles;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
-import io.crossdock.storage.BlobLocations;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
