@@ -19,6 +19,7 @@ import io.crossdock.master.migration.CatalogUpgrade;
 import io.crossdock.master.migration.UuidFileUpgrade;
 import io.crossdock.master.session.MasterSessionFactory;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.master.statement.ddl.CatalogDefinitions;
 import io.crossdock.master.statement.query.ScheduleClock;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.system.ClusterTables;
@@ -262,6 +263,12 @@ public final class MasterServer implements AutoCloseable {
             options.queryHistoryRetention(),
             options.auditLogRetention());
     history.listSystemTables().forEach(systemCatalog::addTable);
+    systemCatalog.addTable(
+        new SystemTable<>(
+            "catalogs",
+            CatalogDefinitions.CatalogRow.class,
+            false,
+            () -> CatalogDefinitions.listRows(log.getLocalSnapshot())));
     StatementServices services =
         new StatementServices(
             context,

@@ -17,7 +17,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,7 @@ public final class SnapshotPins {
   /** Protects the files of every snapshot that is obtained after the pin was acquired. */
   public final class Pin implements AutoCloseable {
     private final Set<String> metadataLocations = new HashSet<>();
+    private final Queue<Runnable> closeActions = new ConcurrentLinkedQueue<>();
     private long index = log.getLocalSnapshot().getIndex();
 
     private final MetadataSnapshot snapshot = log.getLocalSnapshot();
@@ -217,10 +220,18 @@ public final class SnapshotPins {
       }
     }
 
+    /** Runs {@code action}, which must not block, when this pin is closed. */
+    public void addCloseAction(Runnable action) {
+      closeActions.add(action);
+    }
+
     @Override
     public void close() {
       synchronized (SnapshotPins.this) {
         pins.remove(this);
+      }
+      for (Runnable action = closeActions.poll(); action != null; action = closeActions.poll()) {
+        action.run();
       }
     }
   }

@@ -74,6 +74,11 @@ final class CopyOutput {
                         .allMatch(id -> id.equals(scannedIds.getOrDefault(id.pathHash(), id))))
                 .map(held -> new Part(held, held.findMissingBuckets()))
                 .toList();
+    if (build != null) {
+      // It is laid out like any scan, so claims can add tasks later.
+      parts.getFirst().hasLayout = true;
+      parts.getFirst().endTask = Integer.MAX_VALUE;
+    }
     Map<Long, BitSet> splitIndexesByPathHash = HashMap.newHashMap(splitFiles.size());
     for (Part part : parts) {
       part.held
