@@ -28,13 +28,15 @@ final class EngineNodes {
 
   /**
    * The caches keep the heap above G1's default threshold, so each array of half a region would
-   * start a marking cycle; see journal/dense-run.md.
+   * start a marking cycle; see journal/dense-run.md. Such arrays also exhaust the default reserve,
+   * and the failed evacuation then causes a full collection; see journal/time-outside-tasks.md.
    */
   private static final List<String> MEDIUM_HEAP_OPTIONS =
       List.of(
           "-XX:G1HeapRegionSize=8m",
           "-XX:-G1UseAdaptiveIHOP",
-          "-XX:InitiatingHeapOccupancyPercent=80");
+          "-XX:InitiatingHeapOccupancyPercent=80",
+          "-XX:G1ReservePercent=25");
 
   /**
    * Most of a master's code runs a few times per query. These options compile it early and without
