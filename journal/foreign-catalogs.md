@@ -38,3 +38,19 @@ PostgreSQL gets one `COPY` through the master. Parallel writers would need a sta
 An Iceberg write logs no intent: after a crash between the foreign commit and the intent's removal, its abort would delete committed files.
 
 A job cannot insert yet. Its next owner would repeat a statement whose commit had succeeded, so it needs a token that the other system stores with the rows.
+
+A first version took the write directory from the metadata file. The mock accepted that; a second Crossdock cluster refused the commit, because its REST reply gives each load a directory of its own.
+
+## First measurements
+
+One master and two workers of two cores, on four cores of a machine with a load of 100 to 160, so only the ratios count. The table has 3 million rows of 5 columns. The times are the last of 3 to 5 runs, except the writes.
+
+| Statement | Through a catalog | Comparison |
+| --- | --- | --- |
+| Aggregate all columns of a PostgreSQL 15 table | 1.4 s | `COPY TO STDOUT` in psql: 1.8 s. The aggregate in PostgreSQL: 0.3 s |
+| One row by its key; `LIMIT 1`; a join with 20 keys | 0.12 s each | Each opens up to 10 connections |
+| `INSERT` into PostgreSQL | 5.8 s | `INSERT ... SELECT` within PostgreSQL: 3.0 s |
+| Aggregate a table that PyIceberg wrote; one row of it | 0.06 s; 0.023 s | Own table: 0.06 s; 0.018 s |
+| `count(DISTINCT)` by group of that table | 0.36 s | Own table: 0.10 s, but 0.30 s at its first run |
+
+With a worker killed during an `INSERT` from and into PostgreSQL, two tasks were retried, and the target had each row once.

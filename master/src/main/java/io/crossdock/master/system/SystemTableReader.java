@@ -37,6 +37,7 @@ public final class SystemTableReader {
   private static final Set<String> PUBLIC_TABLES =
       Set.of(
           "node_versions",
+          "catalogs",
           "default_privileges",
           "load_samples",
           "resource_groups",

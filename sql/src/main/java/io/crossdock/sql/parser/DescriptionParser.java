@@ -20,10 +20,16 @@ final class DescriptionParser {
   }
 
   Statement parseDescribe() throws ParseException {
-    String query =
-        cursor.peekToken().isIdentifier() && !cursor.isAt("values", "(")
-            ? selectAll(cursor.parseQualifiedName(), "")
-            : statementParser.parseQuery().sql();
+    SqlToken first = cursor.peekToken();
+    String query;
+    if (cursor.isAtForeignName()) {
+      cursor.parseForeignName();
+      query = "SELECT * FROM " + cursor.getTextFrom(first);
+    } else if (first.isIdentifier() && !cursor.isAt("values", "(")) {
+      query = selectAll(cursor.parseQualifiedName(), "");
+    } else {
+      query = statementParser.parseQuery().sql();
+    }
     return new Statement.Query(
         new ParsedQuery(
             "SELECT * FROM unnest(crossdock_describe(%s)) AS columns (column_name, column_type)"

@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.Construct;
@@ -174,6 +175,10 @@ final class NameResolver {
         return accessFields(column, names.subList(columnIndex + 1, names.size()));
       }
     }
+    SqlNode foreignColumn = names.size() > 3 ? findForeignColumn(names) : null;
+    if (foreignColumn != null) {
+      return accessFields(foreignColumn, names.subList(4, names.size()));
+    }
     String name = names.getFirst();
     SqlNode column = findUnqualifiedColumn(name);
     if (column != null) {
@@ -258,6 +263,16 @@ final class NameResolver {
   /**
    * The innermost item that {@code qualifier} names hides the others, even if it lacks the column.
    */
+  /** {@code names} start with a catalog, a schema, a table and a column. */
+  private @Nullable SqlNode findForeignColumn(List<String> names) {
+    Resolve item = findItem(scope, getQualifier(names, 3));
+    return item != null
+            && QueryValidator.findReference(item.namespace) instanceof TableReference.Foreign foreign
+            && foreign.name().catalog().equals(names.getFirst())
+        ? findColumn(item.namespace, names.get(3))
+        : null;
+  }
+
   private @Nullable SqlNode findColumn(QualifiedName qualifier, String name) {
     Resolve item = findItem(scope, qualifier);
     return item == null ? null : findColumn(item.namespace, name);

@@ -67,12 +67,14 @@ class ForeignIcebergTest {
   void followsTheRowsAndColumnsOfItsOwner(int formatVersion) throws IOException {
     Table table = catalog.createTable("live", SCHEMA, BY_HUB, formatVersion);
     assertRows("TABLE lake.sales.live");
+    assertRows("DESCRIBE lake.sales.live", "id|integer", "hub|text", "weight|integer");
     appendRows(table, "Kiel", "(1, 'Kiel', 10)");
     assertRows("TABLE lake.sales.live", "1|Kiel|10");
     table.updateSchema().renameColumn("weight", "mass").commit();
     table.updateSchema().addColumn("weight", Types.LongType.get()).commit();
     appendRows(table, "Ulm", "(2, 'Ulm', 20)");
-    assertRows("SELECT live.mass, weight IS NULL FROM lake.sales.live WHERE hub = 'Ulm'", "20|t");
+    assertRows("SELECT live.mass, sales.live.weight IS NULL FROM lake.sales.live WHERE lake.sales.live.hub = 'Ulm'", "20|t");
+    assertSqlState(session, "SELECT other.sales.live.id FROM lake.sales.live", "42P01");
     assertSqlState(session, "TABLE lake.sales.missing", "42P01");
     assertSqlState(session, "TABLE missing.sales.live", "0A000");
   }
