@@ -16,7 +16,7 @@ The causes below come from that run's `stages.tsv`, its samples of `system.proje
 | A part of 11 columns had a `use_count` of 0 | **It was used:** the second nightly join took 64 CPU-seconds instead of 173. A statement's second plan reported no use | It reports them. The build now runs in the batch class, and a waiting query preempts it |
 | Queued jobs kept their plans for minutes | | A job that was queued for over 1 s is planned again, and takes the new plan if that reads further parts |
 
-The timeouts are inferred: the run's counters show 62 misses, but not their reasons, and no other path loses a bucket that a live replica holds.
+The timeouts are inferred: the run's counters show 62 misses, but not their reasons. The other possible cause is two attempts of one bucket; see below.
 
 **Should the nightly join use projections?** Yes. Its second run would shuffle the same rows as the build, and on real nights five of its six days are those of the night before.
 
@@ -48,11 +48,42 @@ A build's shuffle no longer gets a replica, because only a scan precedes it and 
 | --- | --- |
 | Give the remaining parts the columns of a later demand | Chosen. Half of all seeds start with two of q14 or two of q15, and the other template would have rebuilt every part. It arrives about a minute into the builds, so now only the first parts are built twice (calculated) |
 | Add a column to a stored bucket | Not built. A bucket would need each row's source position, about 3 bytes or 45% more in every build. Without it, the column needs its key and an order, which is a narrow part |
-| Build at the first statement | Not built. It would save the first nightly join's shuffle, but then the first q14 would no longer wait behind the route plans, and would shuffle the events itself: about 100 core-seconds net (calculated). Every job that runs once would pay for the sort and the second replica |
+| Build at the first query | Not built. It saves the first heavy query's shuffle, about 190 core-seconds, and starts 30 s earlier. But it knows only its own columns, which doubles the expected rebuild to about 160 core-seconds (calculated), and a query that runs once would pay four times its cost |
+| Build at the first batch job that shuffles a whole table | Chosen after the trial below |
 | Copy second replicas after all builds | Parts would be usable a quarter earlier, for the same work. But a kill in between costs a scan of the whole table, on a cluster that is working off its backlog |
 | Keep parts across deletion vectors | Not built. Positions cost as above. Subtracting the deleted rows by value needs no positions, but erasure must rewrite the buckets anyway |
 
 Once parts are replaced one by one, old and new ones have different boundaries. Choosing the largest first then left gaps, which were built a third time. A scan now also tries the selection without superseded parts.
+
+## The trial after these changes
+
+`87608c35` on 8 separate workers, from a new load with seed 73; one run. It has other changes too, so no gain here is this entry's alone.
+
+| | `e48a7434`, seed 71 | `87608c35`, seed 73 |
+| --- | --- | --- |
+| First heavy join; projections complete, s | 42; 247 | 90; 365 |
+| Rows built twice or never read | 91 million | None |
+| Heavy joins that shuffled a table | All 5 that finished | None |
+| Buckets built again after the kill; misses | 128; 62 | 0; 8 |
+| Unfinished statements | 33 | 0. The backlog was gone at about 500 s |
+| p95 of the measured 300 s, which start at 300 s | Infinite | 45.9 s; the heavy queries after 500 s took 3 to 12 s |
+
+**The cluster now recovers, but the builds took 275 s against a limit of 64.** They needed 317 task CPU-seconds. All tasks together got 36% of the cores, and the builds under half of that;
+the compiler, the first nightly join and the other queries took the rest. On the idle cluster, a part of the events took 7.5 s instead of 17 to 38.
+
+Serially on the idle cluster, q14, q14, q15, q15 built both tables twice, for 504 and 633 busy CPU-seconds. Only overlapping demands are merged, so **a later column still costs a rebuild.**
+A column could be added without stored positions if both builds shuffled a tie-breaker and sorted by it. That adds about 10% to every first build and halves the second; at the expected 20% of rebuilt rows it gains nothing.
+
+Three changes followed. None has been timed on separate machines.
+
+| Finding | Change | Gain by itself |
+| --- | --- | --- |
+| The first nightly join shuffled all route plans for 44 CPU-seconds, and the build did it again for 87 | A batch job that would shuffle a whole table, of at least 256 MB per core, builds it at once. A query lets such a build finish if it is a third of what the query lacks | Scale 4, a full join of 10 columns, warm workers, one run each: the shuffle took 28.6 CPU-seconds, the build with the join 38.5, and a repeat 4.7. Two runs cost 43 instead of 67, and a single one 1.35 times as much, with 0.9 GB more sent |
+| A build's scan had fixed tasks, so each part waited for its slowest worker | Workers claim it, like any scan | Not measured |
+| Late tasks are repeated, so two attempts could write one bucket at once. Their pages would mix on both replicas and fail the checksums. This comes from reading the code, and may explain the 8 misses | The stage that stores buckets is never repeated while it runs | Not reproduced |
+
+After a restart of all workers, only 112 to 118 of 128 buckets had two replicas. A worker's first repair skipped the peers that were not live yet, and the next one came 5 minutes later.
+It now tries those shards again every 5 s. A test shows that defect, but not that it caused the observation.
 
 ## Small tables
 

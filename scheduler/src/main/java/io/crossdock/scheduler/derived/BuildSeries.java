@@ -32,6 +32,9 @@ final class BuildSeries {
   /** The cost of scanning a row, relative to that of scanning, shuffling and storing it. */
   static final double SCAN_SHARE = 0.1;
 
+  /** The batch class has about a third of the CPU share that a query's build gets. */
+  private static final int MAX_AWAITED_BATCH_FACTOR = 3;
+
   /** Beyond this count, a request whose statement does not wait is dropped. */
   private static final int MAX_REQUEST_COUNT = 64;
 
@@ -108,7 +111,7 @@ final class BuildSeries {
     } else if (byteCount > 0
         && shuffledBytes + byteCount >= MIN_WAITING_SHARE * estimateBytes(builds)) {
       requests.add(request);
-      if (running != null && running.request().isBatch() && !request.isBatch()) {
+      if (running != null && shouldPreempt(running, request, builds)) {
         running.preemption().complete(true);
       }
     } else {
@@ -118,6 +121,15 @@ final class BuildSeries {
         requests.add(request);
       }
     }
+  }
+
+  /** A batch build continues if it is a large share of what the query lacks. */
+  private static boolean shouldPreempt(
+      Step step, Request request, List<BucketedCopy.Build> builds) {
+    return step.request().isBatch()
+        && !request.isBatch()
+        && (!request.canRead(step.build().part())
+            || estimateBytes(builds) > MAX_AWAITED_BATCH_FACTOR * estimateBytes(List.of(step.build())));
   }
 
   private void sendReply(Request request) {

@@ -190,6 +190,9 @@ final class ProjectionBuilder implements AutoCloseable {
             snapshot.listFiles(splits),
             listRunColumns(demand.scan()),
             demand.minCoverage(),
+            demand.workloadClass() == WorkloadClass.BATCH
+                ? demand.shuffledBytes() / demand.sizeFactor()
+                : 0,
             snapshot);
     Projection projection = projections.get(new ProjectionName(table.id(), demand.keys()));
     projection.policy.recordScan(scan, tableColumns, version.getBucketKeys().equals(demand.keys()));

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /**
  * Decides from the recent scans of one table by one key which parts to build. A file enters a part
- * when a second statement requests it, or at the first request if the table declares the key. Not
+ * when a second statement requests it, or at the first request if the table declares the key or a batch job would shuffle all of it. Not
  * thread-safe.
  */
 final class ProjectionPolicy {
@@ -54,6 +54,12 @@ final class ProjectionPolicy {
    */
   private static final double BYTES_PER_VALUE = 2.5;
 
+  /** A first statement builds parts only if its own shuffle has this share of their bytes. */
+  private static final double MIN_FIRST_SHUFFLE_SHARE = 0.8;
+
+  /** A smaller shuffle stays in memory, and costs far less than a build. */
+  private static final long MIN_FIRST_SHUFFLE_BYTES_PER_CORE = 256 << 20;
+
   /** Parts keep their bucket count until the cluster has this many shards for each bucket. */
   private static final int MAX_SHARDS_PER_BUCKET = 8;
 
@@ -69,6 +75,7 @@ final class ProjectionPolicy {
    * @param pathHashes those of its files, in ascending order
    * @param runColumns the columns of few values that its filter compares with constants
    * @param minCoverage the statement reads no parts that have a smaller share of its rows
+   * @param batchShuffleBytes what it shuffles without further parts if it is a batch job, or else 0
    */
   record Scan(
       long statementId,
@@ -76,6 +83,7 @@ final class ProjectionPolicy {
       long[] pathHashes,
       List<TableColumn> runColumns,
       double minCoverage,
+      double batchShuffleBytes,
       long epochMillis) {
     /**
      * The next scan of most of a table will differ in its edges, so such a scan requests all files.
@@ -86,12 +94,13 @@ final class ProjectionPolicy {
         Set<FileId> files,
         List<TableColumn> runColumns,
         double minCoverage,
+        double batchShuffleBytes,
         SnapshotFiles snapshot) {
       Set<FileId> requested =
           2 * snapshot.countRows(files) >= snapshot.rowCount ? snapshot.listAllFiles() : files;
       long[] pathHashes = requested.stream().mapToLong(FileId::pathHash).sorted().toArray();
       return new Scan(
-          statementId, columns, pathHashes, runColumns, minCoverage, System.currentTimeMillis());
+          statementId, columns, pathHashes, runColumns, minCoverage, batchShuffleBytes, System.currentTimeMillis());
     }
 
     boolean hasFile(FileId file) {
@@ -196,10 +205,11 @@ final class ProjectionPolicy {
     }
     Set<FileId> coveredFiles = listFiles(usedParts);
     Set<FileId> projectedFiles = listFiles(keyParts);
+    boolean buildsAtOnce = !declaredColumns.isEmpty() || shufflesWholeTable(scan, snapshot, capacity);
     List<FileId> dueFiles =
         files.stream()
             .filter(file ->
-                !coveredFiles.contains(file) && isDue(scan, file, projectedFiles.contains(file)))
+                !coveredFiles.contains(file) && (buildsAtOnce || isDue(scan, file, projectedFiles.contains(file))))
             .collect(Collectors.toCollection(ArrayList::new));
     long dueRowCount = snapshot.countRows(dueFiles);
     if (dueFiles.isEmpty()
@@ -227,6 +237,14 @@ final class ProjectionPolicy {
     return builds;
   }
 
+  /** Such a shuffle moves the same rows to disk and to a peer as the build does. */
+  private static boolean shufflesWholeTable(Scan scan, SnapshotFiles snapshot, Capacity capacity) {
+    return scan.batchShuffleBytes()
+        >= Math.max(
+            MIN_FIRST_SHUFFLE_SHARE * snapshot.rowCount * estimateRowBytes(scan.columns()),
+            (double) MIN_FIRST_SHUFFLE_BYTES_PER_CORE * capacity.coreCount());
+  }
+
   private static boolean fitsStores(
       long rowCount, Collection<TableColumn> columns, Capacity capacity) {
     return BYTES_PER_VALUE * rowCount * columns.size() <= capacity.limitBytes();
@@ -240,9 +258,6 @@ final class ProjectionPolicy {
    * A file that has a part gets another only for columns that an earlier statement requested too.
    */
   private boolean isDue(Scan scan, FileId file, boolean hasPart) {
-    if (!declaredColumns.isEmpty()) {
-      return true;
-    }
     Set<TableColumn> newColumns = new HashSet<>(scan.columns());
     for (Scan other : scans) {
       if (other.statementId() != scan.statementId() && other.hasFile(file)) {
@@ -261,8 +276,8 @@ final class ProjectionPolicy {
   private Set<TableColumn> chooseColumns(Scan scan, List<FileId> files, SnapshotFiles snapshot) {
     Set<TableColumn> columns = new HashSet<>(scan.columns());
     for (Scan other : scans) {
-      if (Sets.union(columns, other.columns()).size() <= 2 * scan.columns().size()
-          && other.columns().size() != declaredColumns.size()
+      boolean isDeclaration = other.columns().size() == declaredColumns.size();
+      if (!isDeclaration && Sets.union(columns, other.columns()).size() <= 2 * scan.columns().size()
           && 2 * snapshot.countRows(files.stream().filter(other::hasFile).toList())
               >= snapshot.countRows(files)) {
         columns.addAll(other.columns());

@@ -5,6 +5,8 @@ import static io.crossdock.vector.WorkloadClass.INTERACTIVE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.EvaluationContext;
@@ -52,6 +54,7 @@ final class ProjectionPolicyTest {
   private long limitBytes = Long.MAX_VALUE;
   private long statementId;
   private boolean isDeclared;
+  private double batchShuffleBytes;
 
   @Test
   void buildsOnlyFilesThatTwoStatementsRequest() {
@@ -189,6 +192,26 @@ final class ProjectionPolicyTest {
         .containsExactly(held.get(1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"70, 0", "95, 100"})
+  void firstBatchJobBuildsOnlyIfItWouldShuffleTheWholeTable(
+      int shuffledFileCount, int expectedFileCount) {
+    batchShuffleBytes =
+        shuffledFileCount * 1e6 * ProjectionPolicy.estimateRowBytes(COLUMNS.subList(0, 2));
+    assertThat(countFiles(runScan(0, 100, 0, 1))).isEqualTo(expectedFileCount);
+  }
+
+  @Test
+  void queryLetsBatchJobFinishThePartThatItNeeds() {
+    runScan(0, 8, 0, 1);
+    addRequest(BATCH, 8_000_000, 0, 8, 0, 1);
+    BuildSeries.Step step = requireNonNull(series.startNextStep());
+    assertThat(addRequest(INTERACTIVE, 8_000_000, 0, 8, 0, 1)).isNotDone();
+    assertThat(step.preemption()).isNotDone();
+    series.finishStep(step, true);
+    assertThat(requireNonNull(series.startNextStep()).request().isBatch()).isFalse();
+  }
+
   @Test
   void buildsNoPartThatCoversTooLittleOfTheScan() {
     runScan(94, 100, 0, 4, 5);
@@ -282,6 +305,7 @@ final class ProjectionPolicyTest {
             snapshot.listFiles(splits.subList(firstFile, endFile)),
             List.of(),
             0.25,
+            batchShuffleBytes,
             snapshot);
     policy.recordScan(scan, COLUMNS, isDeclared);
     return scan;
