@@ -129,7 +129,8 @@ final class BuildSeries {
     return step.request().isBatch()
         && !request.isBatch()
         && (!request.canRead(step.build().part())
-            || estimateBytes(builds) > MAX_AWAITED_BATCH_FACTOR * estimateBytes(List.of(step.build())));
+            || estimateBytes(builds)
+                > MAX_AWAITED_BATCH_FACTOR * estimateBytes(List.of(step.build())));
   }
 
   private void sendReply(Request request) {

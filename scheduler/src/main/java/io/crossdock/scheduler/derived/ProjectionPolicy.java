@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
 
 /**
  * Decides from the recent scans of one table by one key which parts to build. A file enters a part
- * when a second statement requests it, or at the first request if the table declares the key or a batch job would shuffle all of it. Not
- * thread-safe.
+ * when a second statement requests it, or at the first request if the table declares the key or a
+ * batch job would shuffle all of it. Not thread-safe.
  */
 final class ProjectionPolicy {
   private static final int MAX_SCAN_COUNT = 64;
@@ -100,7 +100,13 @@ final class ProjectionPolicy {
           2 * snapshot.countRows(files) >= snapshot.rowCount ? snapshot.listAllFiles() : files;
       long[] pathHashes = requested.stream().mapToLong(FileId::pathHash).sorted().toArray();
       return new Scan(
-          statementId, columns, pathHashes, runColumns, minCoverage, batchShuffleBytes, System.currentTimeMillis());
+          statementId,
+          columns,
+          pathHashes,
+          runColumns,
+          minCoverage,
+          batchShuffleBytes,
+          System.currentTimeMillis());
     }
 
     boolean hasFile(FileId file) {
@@ -205,11 +211,13 @@ final class ProjectionPolicy {
     }
     Set<FileId> coveredFiles = listFiles(usedParts);
     Set<FileId> projectedFiles = listFiles(keyParts);
-    boolean buildsAtOnce = !declaredColumns.isEmpty() || shufflesWholeTable(scan, snapshot, capacity);
+    boolean buildsAtOnce =
+        !declaredColumns.isEmpty() || shufflesWholeTable(scan, snapshot, capacity);
     List<FileId> dueFiles =
         files.stream()
             .filter(file ->
-                !coveredFiles.contains(file) && (buildsAtOnce || isDue(scan, file, projectedFiles.contains(file))))
+                !coveredFiles.contains(file)
+                    && (buildsAtOnce || isDue(scan, file, projectedFiles.contains(file))))
             .collect(Collectors.toCollection(ArrayList::new));
     long dueRowCount = snapshot.countRows(dueFiles);
     if (dueFiles.isEmpty()
@@ -277,7 +285,8 @@ final class ProjectionPolicy {
     Set<TableColumn> columns = new HashSet<>(scan.columns());
     for (Scan other : scans) {
       boolean isDeclaration = other.columns().size() == declaredColumns.size();
-      if (!isDeclaration && Sets.union(columns, other.columns()).size() <= 2 * scan.columns().size()
+      if (!isDeclaration
+          && Sets.union(columns, other.columns()).size() <= 2 * scan.columns().size()
           && 2 * snapshot.countRows(files.stream().filter(other::hasFile).toList())
               >= snapshot.countRows(files)) {
         columns.addAll(other.columns());

@@ -5,8 +5,6 @@ import static io.crossdock.vector.WorkloadClass.INTERACTIVE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.EvaluationContext;
@@ -34,6 +32,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A table of 100 files of a million rows, on four buckets: a part has about four files. */
 final class ProjectionPolicyTest {
