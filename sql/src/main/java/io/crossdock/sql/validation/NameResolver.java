@@ -1,6 +1,5 @@
 package io.crossdock.sql.validation;
 
-import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.Construct;
@@ -9,6 +8,7 @@ import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.ScalarFunctionQuery;
 import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.validation.FromColumns.VisibleColumn;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -267,7 +267,8 @@ final class NameResolver {
   private @Nullable SqlNode findForeignColumn(List<String> names) {
     Resolve item = findItem(scope, getQualifier(names, 3));
     return item != null
-            && QueryValidator.findReference(item.namespace) instanceof TableReference.Foreign foreign
+            && QueryValidator.findReference(item.namespace)
+                instanceof TableReference.Foreign foreign
             && foreign.name().catalog().equals(names.getFirst())
         ? findColumn(item.namespace, names.get(3))
         : null;

@@ -1,7 +1,7 @@
 package io.crossdock.sql.validation;
 
-import io.crossdock.sql.ForeignName;
 import com.google.common.collect.Sets;
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.AliasedJoin;
@@ -143,15 +143,19 @@ final class QueryValidator extends SqlValidatorImpl {
   /** Returns whether a FROM item is the relation {@code name} of the catalog. */
   boolean isRelation(SqlValidatorNamespace item, QualifiedName name) {
     return switch (findReference(item)) {
-      case TableReference.Named(QualifiedName writtenName) -> nameQualifier.apply(writtenName).equals(name);
-      case TableReference.Foreign(ForeignName writtenName) -> new QualifiedName(writtenName.schema(), writtenName.name()).equals(name);
+      case TableReference.Named(QualifiedName writtenName) ->
+          nameQualifier.apply(writtenName).equals(name);
+      case TableReference.Foreign(ForeignName writtenName) ->
+          new QualifiedName(writtenName.schema(), writtenName.name()).equals(name);
       case null, default -> false;
     };
   }
 
   static @Nullable TableReference findReference(SqlValidatorNamespace item) {
     SqlValidatorTable table = item.getTable();
-    return table == null ? null : TableReference.parseIdentifier(table.getQualifiedName().getLast());
+    return table == null
+        ? null
+        : TableReference.parseIdentifier(table.getQualifiedName().getLast());
   }
 
   /** Calcite adds each FROM item to the scope of every join above it. */

@@ -73,7 +73,9 @@ class ForeignIcebergTest {
     table.updateSchema().renameColumn("weight", "mass").commit();
     table.updateSchema().addColumn("weight", Types.LongType.get()).commit();
     appendRows(table, "Ulm", "(2, 'Ulm', 20)");
-    assertRows("SELECT live.mass, sales.live.weight IS NULL FROM lake.sales.live WHERE lake.sales.live.hub = 'Ulm'", "20|t");
+    assertRows(
+        "SELECT live.mass, sales.live.weight IS NULL FROM lake.sales.live WHERE lake.sales.live.hub = 'Ulm'",
+        "20|t");
     assertSqlState(session, "SELECT other.sales.live.id FROM lake.sales.live", "42P01");
     assertSqlState(session, "TABLE lake.sales.missing", "42P01");
     assertSqlState(session, "TABLE missing.sales.live", "0A000");
