@@ -148,6 +148,13 @@ class PrivilegeTest {
       GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC
       REVOKE ALL ON t FROM admin
       GRANT readers TO admin
+      CREATE CATALOG x USING iceberg
+      DROP CATALOG lake
+      GRANT SELECT ON CATALOG lake TO PUBLIC
+      GRANT INSERT ON lake.sales.t TO PUBLIC
+      TABLE lake.sales.t
+      TABLE lake.information_schema.tables
+      INSERT INTO lake.sales.t VALUES (1)
       """
           .lines()
           .toList();
@@ -181,6 +188,7 @@ class PrivilegeTest {
         """
         CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE target (id int); CREATE VIEW v AS TABLE t;
         CREATE FUNCTION f() RETURNS int RETURN 1;
+        CREATE CATALOG lake USING iceberg WITH (uri = 'http://127.0.0.1:17099');
         CREATE ROLE readers; CREATE SECRET p AS 'x'; CREATE JOB j SCHEDULE '0 0 29 2 *' AS SELECT 1;
         CREATE SOURCE s (id int) WITH (%s);
         CREATE MATERIALIZED VIEW m AS SELECT id, count(*) FROM s GROUP BY id; PAUSE JOB m;

@@ -260,9 +260,6 @@ final class NameResolver {
     return scope instanceof ListScope list && list.getChildren().contains(item);
   }
 
-  /**
-   * The innermost item that {@code qualifier} names hides the others, even if it lacks the column.
-   */
   /** {@code names} start with a catalog, a schema, a table and a column. */
   private @Nullable SqlNode findForeignColumn(List<String> names) {
     Resolve item = findItem(scope, getQualifier(names, 3));
@@ -274,6 +271,9 @@ final class NameResolver {
         : null;
   }
 
+  /**
+   * The innermost item that {@code qualifier} names hides the others, even if it lacks the column.
+   */
   private @Nullable SqlNode findColumn(QualifiedName qualifier, String name) {
     Resolve item = findItem(scope, qualifier);
     return item == null ? null : findColumn(item.namespace, name);
