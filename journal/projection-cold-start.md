@@ -71,6 +71,8 @@ Once parts are replaced one by one, old and new ones have different boundaries. 
 **The cluster now recovers, but the builds took 275 s against a limit of 64.** They needed 317 task CPU-seconds. All tasks together got 36% of the cores, and the builds under half of that;
 the compiler, the first nightly join and the other queries took the rest. On the idle cluster, a part of the events took 7.5 s instead of 17 to 38.
 
+No heavy query scanned a table after the kill. The 8 misses match one live query, whose part of a view became invalid a moment after its build; it took 1.1 s instead of 0.6.
+
 Serially on the idle cluster, q14, q14, q15, q15 built both tables twice, for 504 and 633 busy CPU-seconds. Only overlapping demands are merged, so **a later column still costs a rebuild.**
 A column could be added without stored positions if both builds shuffled a tie-breaker and sorted by it. That adds about 10% to every first build and halves the second; at the expected 20% of rebuilt rows it gains nothing.
 
@@ -80,7 +82,7 @@ Three changes followed. None has been timed on separate machines.
 | --- | --- | --- |
 | The first nightly join shuffled all route plans for 44 CPU-seconds, and the build did it again for 87 | A batch job that would shuffle a whole table, of at least 256 MB per core, builds it at once. A query lets such a build finish if it is a third of what the query lacks | Scale 4, a full join of 10 columns, warm workers, one run each: the shuffle took 28.6 CPU-seconds, the build with the join 38.5, and a repeat 4.7. Two runs cost 43 instead of 67, and a single one 1.35 times as much, with 0.9 GB more sent |
 | A build's scan had fixed tasks, so each part waited for its slowest worker | Workers claim it, like any scan | Not measured |
-| Late tasks are repeated, so two attempts could write one bucket at once. Their pages would mix on both replicas and fail the checksums. This comes from reading the code, and may explain the 8 misses | The stage that stores buckets is never repeated while it runs | Not reproduced |
+| Late tasks are repeated, so two attempts could write one bucket at once. Their pages would mix on both replicas and fail the checksums. This comes from reading the code | The stage that stores buckets is never repeated while it runs | Not reproduced |
 
 After a restart of all workers, only 112 to 118 of 128 buckets had two replicas. A worker's first repair skipped the peers that were not live yet, and the next one came 5 minutes later.
 It now tries those shards again every 5 s. A test shows that defect, but not that it caused the observation.
@@ -100,7 +102,8 @@ Each bucket now counts as a shuffle of 64 KB, which statements must have shuffle
 | The load writes the buckets | Every writer, sinks included, would need a second output and its commit. A separate build reads the new files from the shard stores, so it adds only their scan |
 | **A demand from any master that has the table's metadata in its cache** | Chosen. Polling all tables would read the metadata of every view after every checkpoint |
 
-At the trial's density, all 14 columns with both replicas do not fit beside the table. A declaration then only saves the wait for the second statement. It was not timed on a cluster.
+At the trial's density, all 14 columns with both replicas do not fit beside the table. A declaration then only saves the wait for the second statement. On one machine at scale 4, three declared tables had their projections within 15 s of the last load, and the first q14 read them.
+Such parts have no run column, because no filter is known yet, so q14 decodes all events instead of an eighth. It was not timed on separate machines.
 
 ## Eviction
 

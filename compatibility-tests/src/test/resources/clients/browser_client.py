@@ -183,7 +183,7 @@ def check_projections() -> None:
     connection.execute("CREATE TABLE labels WITH (bucketed_by = 'id') AS SELECT i::bigint AS id, 'label-' || i AS name FROM generate_series(1, 500000) t(i)")
     try:
         open_page()
-        wait_for_text("#projections tr", "public.labels", "id, name", "500,000")
+        wait_for_text("#projections tr", "public.labels", "id, name")
     finally:
         connection.execute("DROP TABLE labels")
 

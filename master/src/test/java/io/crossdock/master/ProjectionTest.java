@@ -189,13 +189,13 @@ final class ProjectionTest extends DerivedDataFixture {
     }
   }
 
-  /** Waits until complete parts by {@code keyName} have {@code rowCount} rows. */
+  /** Waits until complete parts by {@code keyName} have about {@code rowCount} rows. */
   private void waitForProjection(String keyName, int rowCount) {
     waitUntil(() ->
         runSql(
                 reference,
                 "SELECT coalesce(sum(row_count), 0) >= %d FROM system.projections WHERE key_names = '%s' AND held_bucket_count = bucket_count"
-                    .formatted(rowCount, keyName))
+                    .formatted(rowCount - 100, keyName))
             .getFirst()
             .startsWith("t"));
   }

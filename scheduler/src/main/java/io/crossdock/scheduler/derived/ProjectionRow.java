@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 /**
  * A row of {@code system.projections}: one part.
  *
+ * @param rowCount an estimate
  * @param heldBucketCount the buckets that a live replica has
  * @param replicatedBucketCount those that both replicas have
  * @param sizeBytes on all workers
