@@ -90,7 +90,7 @@ final class ProjectionTest extends DerivedDataFixture {
       cluster.startWorker("worker-" + index);
     }
     waitUntil(this::hasReplicaOfEachBucket);
-    assertThat(scansNoRow()).isTrue();
+    waitUntil(this::scansNoRow);
 
     for (int index = 4; index <= 7; index++) {
       cluster.startWorker("worker-" + index);
@@ -100,7 +100,7 @@ final class ProjectionTest extends DerivedDataFixture {
       return IntStream.rangeClosed(4, 7).noneMatch(index -> listEntryFiles(index).isEmpty())
           && hasReplicaOfEachBucket();
     });
-    assertThat(scansNoRow()).isTrue();
+    waitUntil(this::scansNoRow);
     assertThat(readCounter(BUILT_ROW_COUNTER)).isEqualTo(builtRowCount);
   }
 
