@@ -11,37 +11,15 @@ The constraint is that losing every worker's disk must lose no visible row, and 
 
 | Holders until the upload | After the loss of all workers' disks | Cost |
 | --- | --- | --- |
-| Two workers | Return to the last uploaded checkpoint and compute again, while readers wait | See below. Not built |
 | The Raft log | Nothing is lost | Every byte in the masters' heaps and snapshots, and erased values in the log. Not built |
-| **Files on a majority of masters** | Nothing is lost | Every byte reaches every master |
+| Files on a majority of masters | Nothing is lost | Every byte reaches every master. Built in `17e29c8e`, and removed |
+| **Two workers** | Compute the checkpoints since the last uploaded one again | Only for jobs that can be computed again |
 
-Two workers scale with the cluster, and remain the design for a large one. Reading the code showed what the recomputation needs:
+## The first design: a majority of masters
 
-- A second copy of each job's offsets, state manifests, watermarks, cursors and table versions, to return to. A sink's table has other writers, whose commits build on the lost metadata, so it cannot simply return.
-  The rows of checkpoints would have to stay outside Iceberg until the upload, with a second read path for every scan, row change, count and top-N shortcut.
-- A gate that makes every reader of those tables wait until the offsets have passed the lost ones.
-- The same rows again. That needs each lost checkpoint's offsets, clocks, watermarks and lookup versions replayed one by one. `DISTINCT ON` and `ORDER BY` ties also depend on how partitions interleave, which nothing logs.
-- A list of outputs that cannot be computed again, and so gain nothing: compacted topics, short retention, volatile functions and all Kafka sinks.
+A file was exactly as durable as the entry that named it, so nothing had to be computed again. The leader uploaded what was still needed after 20 s. But the bytes of 200 workers cannot pass the three nodes that must also serve them.
 
-A majority of masters needs none of that. A file is exactly as durable as the entry that names it, and the guarantee already has the limit "a majority of masters keep their disks".
-But it puts data on the nodes that must serve 1,000 workers. So it is **off by default**, behind the source option `checkpoint_storage = 'masters'`.
-
-## Design
-
-It lies below `BlobStore`. A file keeps its final location, so Iceberg metadata, state files, scans and backups are unchanged.
-
-1. A task writes to a directory named `pack-0-staged.NAME`. `StagingBlobStore` keeps a file of up to 4 MB in a buffer.
-2. Before each acknowledgement, `FileStager` sends the finished files to the coordinator as one batch, with one request in flight. The coordinator syncs it on all masters, and replies after a majority.
-   If that fails, the worker writes the files to the store, which is also the backpressure of a full quota.
-3. The commit stages its metadata likewise, and logs all durable batches in a `PackGroup`, with the number below which no batch will be logged any more.
-4. A reader asks all masters at once, and takes the first that has the file. Once a majority lacks it, it goes to the store and remembers that.
-5. `PackExpiry` uploads the files that are not garbage after 20 s, and removes the groups in log order. Later garbage waits for that, as it did for packs.
-6. Each master copies the logged batches that it lacks, and deletes those that can no longer be logged. No deletion depends on a timeout.
-
-Two ideas were dropped before they ran. Staging the existing packs would send a lagging view's files to the store, because its pack is sealed by then. And letting only a worker's last acknowledgement wait, as packs did,
-is unsafe now that a commit can omit a stale output's acknowledgements.
-
-## Measurements
+### Its measurements
 
 Three masters and two workers of two cores, three views and a sink, 10,000 events/s, an interval of 100 ms. Garage is behind a proxy that adds 30 ms, and 1 s to 1% of the requests.
 One run of 26 s for each setting, at the same time, on a shared machine with a load average of about 100.
@@ -59,22 +37,47 @@ The masters work more because they commit 6.6 times as often. The two settings w
 
 While Garage was paused for 40 s, a view hid events for at most **3.3 s**, against 42 s before. The target was 0.5 s, which the interval of 2 s in that run excludes.
 
-The fault scenario ran once, with no violation. It is not in the default list while the option is off:
+## The design: two workers
+
+Staging lies below `BlobStore`. A file keeps its final location, so Iceberg metadata, state files, scans and backups are unchanged. Its directory's name has hashes of its two holders' addresses and the minute of the write,
+so a reader needs no lookup, and asks no holder for a file older than 15 minutes.
+
+The notes of the first design had listed four obstacles to computing a checkpoint again. Each has a smaller answer than expected.
+
+| Obstacle | Answer |
+| --- | --- |
+| A second copy of offsets, manifests and table versions to return to | Each *early* commit logs the previous values of the keys that it writes (`CheckpointUndo`), and keeps its garbage there until its files are uploaded. The collector needs no rule for staged files |
+| A gate that keeps readers from seeing an output go back | The tables and offsets never return. Only the state does, and the job's commits advance a private position (`Replay`), which replaces the visible one once it includes it. A query that lacks a file waits for that, and starts again |
+| Other writers of a sink's table build on lost metadata | One guard in the log's commit (`UploadGuard`) makes every other transaction on the job's outputs, sources or tables wait for the uploads. No statement has code for it |
+| The same rows again, through logged clocks, watermarks and lookup versions | Not attempted. A job stages only if its rows are a function of its offsets (`ReplayableJobs`), so no checksum is needed either. The three freight views and an ingest sink are such a job |
+
+**The upload starts at once,** beside the copy to the peer, and whichever ends first makes a batch durable. The plan had been an uploader that writes what is still live every 10 to 30 s. That saves requests,
+but needs a consistent cut, and makes each statement and each recovery wait for up to 30 s of files. With the immediate upload, the window of a replay is about one checkpoint, a full quota or a lost peer needs no second path,
+and a commit that may not be early merely waits. The price is that the store gets as many requests as without staging, so a short interval multiplies them.
+
+The log names no file and no holder, only a range of batch numbers for each worker. A new epoch asks all workers to upload what they have of those ranges. The table metadata is one more batch of a worker.
+
+### Mistakes on the way
+
+- The first recovery gave up after 10 minutes without a reply, also with no worker alive. After a downtime beyond Kafka's retention, it would have discarded checkpoints that the workers' disks still had.
+  The wait now starts with the first live worker, and lasts an hour if the topic may have lost the events (`UploadRecoveryTest`).
+- A hold was first placed only by a transaction that had to wait. A new reader could then commit between a coordinator's check and its early commit. Every guarded transaction now writes the hold, which that commit reads.
+- The guard decoded the writes of a restore, which are encoded, and so no restore finished.
+
+### Tests
+
+`CheckpointSimulationTest` stages in 500 schedules, with outages of the store and the loss of any number of disks. After each log entry it checks that no offset has gone back, and that every referenced file is uploaded unless a replay could replace it.
+1,500 schedules passed once. `StagedCheckpointTest` blocks the uploads of a real cluster. The fault scenario is not in the default list while the option is off:
 
 ```sh
 scripts/test.sh -pl fault-tests -am -Dtest=FaultScenarioTest -Dfaults.scenarios=STAGED_CHECKPOINTS
 ```
 
-**Its pause of 2 minutes showed a limit that the single view had not.** The jobs stopped committing, and restarted every 31 s with "could not read table metadata". The likely cause is that a commit
-reads an older manifest, which has been uploaded and is not in the master's cache. Nothing was lost, but those outputs waited for the store.
-
 ## What remains before it can be the default
 
-- Measure the masters at 400,000 events/s with a sink on 200 workers, and the Raft commit latency beside the fsyncs on a real disk. Neither has run.
-- Keep the metadata that a job's next commit needs in its master's memory, so that it survives a long outage.
-- A power loss has not been tested: the fault suite's tmpfs cannot lose unsynced writes. A full quota is tested only in `StagingServiceTest`.
-- A master votes before it has copied the batches that it lacks, and the removal of a master does not wait for the copies. Each leaves about a second in which a second lost disk could take a file's only copy,
-  if the third master had missed that file.
-- An erasure gives no notice for an absent master, and no metric shows the age of the oldest staged file.
-- Then `CheckpointPacks`, `PackPolicy`, the writing half of `FilePack` and `SmallOutputs` can go, and the default interval can fall to 1 s or less.
-- If the masters are the limit, workers can hold the batches behind the same `Holders` interface, with the recomputation above.
+- A run on separate machines, and the stream classes of `fault-tests` with the option on. A power loss has not been tested: the fault suite's tmpfs cannot lose unsynced writes.
+- One output that cannot be computed again keeps its whole job from staging. Lookups, `allowed_lateness` and `retention` need their versions, watermarks and clocks in the replay.
+- A worker's loss during an outage of the store stops the job until the store returns, because the next epoch first uploads, and restores from the store.
+- `RESUME JOB ... SKIP MISSING OFFSETS` does not move the private position of a replay, so an output whose lost events Kafka has deleted can only be dropped.
+- Writes, durable jobs and `REPEATABLE READ` fail instead of waiting for a replay.
+- The uploads skip no file that is already garbage. Until they do, the packs must stay, and a shorter default interval multiplies the store's requests.

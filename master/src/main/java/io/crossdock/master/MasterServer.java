@@ -1,5 +1,7 @@
 package io.crossdock.master;
 
+import io.crossdock.protocol.stream.StagedFileClient;
+import io.crossdock.metastore.stream.UploadGuard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -42,7 +44,6 @@ import io.crossdock.metastore.garbage.GarbageCollector;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.LeaseManager;
-import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
@@ -174,10 +175,12 @@ public final class MasterServer implements AutoCloseable {
             () ->
                 new MasterGroup.MonitoringStatus(
                     httpPort, getLiveWorkerCount(), workers.getLostWorkers()));
-    StagingService staging =
-        new StagingService(
-            config, transport, log, masters.asStagingMasters(log.getReplicas()::getVoters));
-    blobStore.getStaging().setHolders(staging);
+    log.setCommitGuard(new UploadGuard(log)::admitCommit);
+    blobStore
+        .getStaging()
+        .setHolders(
+            new StagedFileClient(
+                transport, () -> workers.getLiveWorkers().stream().map(LiveWorker::address).toList()));
     admission.setMetadata(log::getLocalSnapshot);
     masters.setLocalGroupLoads(admission::getGroupLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
@@ -221,7 +224,6 @@ public final class MasterServer implements AutoCloseable {
     DeletionBroadcaster deletions = new DeletionBroadcaster(Ticker.systemTicker());
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);
-    collector.setBatchReader(staging::readBatch);
 
     PlacementManager placement =
         new PlacementManager(log, Ticker.systemTicker(), scheduler::setPlacementMap);
@@ -238,7 +240,7 @@ public final class MasterServer implements AutoCloseable {
     workerWarmer = new WorkerWarmer(scheduler, recentQueries, context.ownership()::generateJobId);
     workers.addListener(workerWarmer);
     workers.addListener(admission);
-    StreamService streams = StreamManager.start(context, staging);
+    StreamService streams = StreamManager.start(context);
     SystemCatalog systemCatalog = new SystemCatalog(transport, masters::getPeerConnections);
     IoScheduler ioScheduler = new IoScheduler(2);
     SegmentClient segments = new SegmentClient(transport, blobStore, ioScheduler);
@@ -369,7 +371,6 @@ public final class MasterServer implements AutoCloseable {
             placement,
             compactor,
             collector,
-            staging,
             leases,
             workers,
             masters,
@@ -380,7 +381,6 @@ public final class MasterServer implements AutoCloseable {
     transport.registerHandler(WorkerMessage.class, this::handleWorkerMessage);
     transport.startAccepting();
     workers.start();
-    staging.start();
     warehouseClaim.start(
         "warehouse-claim",
         CLAIM_RETRY_DELAY,

@@ -39,6 +39,7 @@ public final class MetadataTransaction implements MetadataView {
   private final Map<Key, Optional<Object>> writes = new LinkedHashMap<>();
 
   private @Nullable Set<Binding> bindings;
+  private boolean isGuarded = true;
   private Consumer<CatalogObject> resolutionListener = _ -> {};
   private BiConsumer<CatalogObject, String> versionCheck = (_, _) -> {};
 
@@ -153,6 +154,15 @@ public final class MetadataTransaction implements MetadataView {
   /** Like {@link #remove}, for a keyspace whose value type is unknown. */
   public void removeEncoded(String keyspaceName, String key) {
     writes.put(new Key(keyspaceName, key), Optional.empty());
+  }
+
+  /** Exempts this transaction from the guard of its log, for the owner of what that protects. */
+  public void skipGuard() {
+    isGuarded = false;
+  }
+
+  public boolean isGuarded() {
+    return isGuarded;
   }
 
   public boolean hasWrites() {

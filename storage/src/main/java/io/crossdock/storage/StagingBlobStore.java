@@ -1,5 +1,11 @@
 package io.crossdock.storage;
 
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import com.google.common.base.Preconditions;
+import java.util.concurrent.TimeUnit;
+import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.storage.BlobReader.StreamConsumer;
@@ -15,10 +21,9 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds <i>staged</i> files to a store: those of checkpoints, which are durable on the masters
- * before they reach their locations. Listings and deletions do not see them. Their directories are
- * named like those of {@link FilePack}s, so that their deletion waits for their upload. See
- * journal/staged-checkpoints.md.
+ * Adds <i>staged</i> files to a store: those of checkpoints, which are durable on two workers
+ * before they reach their locations. Listings and deletions do not see them until then. Their
+ * directory names those workers and the time of the write. See journal/staged-checkpoints.md.
  */
 public final class StagingBlobStore extends ForwardingBlobStore {
   static final String DIRECTORY_PREFIX = "/pack-0-staged.";
@@ -29,15 +34,27 @@ public final class StagingBlobStore extends ForwardingBlobStore {
   private static final long CACHE_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
   private static final int UNSTAGED_LOCATION_COUNT = 20_000;
 
-  /** The masters' copies. */
+  private static final int HOLDER_KEY_LENGTH = 16;
+
+  /** Its groups are the key of the holders, the epoch minutes and the name of the buffer. */
+  private static final Pattern DIRECTORY_PATTERN =
+      Pattern.compile(
+          Pattern.quote(DIRECTORY_PREFIX)
+              + "(\\p{XDigit}{%d})(\\p{XDigit}{8})([^/]+)/".formatted(HOLDER_KEY_LENGTH));
+
+  /** An older file is read from the store first. It exceeds the age of any backlog that grows. */
+  private static final Duration RECENT_AGE = Duration.ofMinutes(15);
+
+  /** The workers' copies. */
   @FunctionalInterface
   public interface Holders {
     /**
-     * Returns null if a majority lacks the file, and throws if neither is known. Blocks.
+     * Returns null if both holders lack the file, and throws if that is unknown. Blocks.
      *
-     * @param asksAll whether to wait for the others too
+     * @param isLastResort whether the store lacks the file, which justifies a longer wait
      */
-    byte @Nullable [] findFile(String location, boolean asksAll) throws IOException;
+    byte @Nullable [] findFile(String location, String holderKey, boolean isLastResort)
+        throws IOException;
   }
 
   @FunctionalInterface
@@ -55,11 +72,11 @@ public final class StagingBlobStore extends ForwardingBlobStore {
           .executor(Runnable::run)
           .build();
 
-  /** The files that the masters lacked. A reader tries the store first. */
+  /** The files that their holders lacked. A reader tries the store first. */
   private final Cache<String, Boolean> unstagedLocations =
       Caffeine.newBuilder().maximumSize(UNSTAGED_LOCATION_COUNT).executor(Runnable::run).build();
 
-  private volatile Holders holders = (_, _) -> null;
+  private volatile Holders holders = (_, _, _) -> null;
 
   StagingBlobStore(BlobStore store) {
     this.store = store;
@@ -67,7 +84,7 @@ public final class StagingBlobStore extends ForwardingBlobStore {
 
   /** Returns true if the file was written through a buffer. It may be in the store by now. */
   public static boolean isStaged(String location) {
-    return location.contains(DIRECTORY_PREFIX);
+    return matchDirectory(location) != null;
   }
 
   public void setHolders(Holders value) {
@@ -75,8 +92,8 @@ public final class StagingBlobStore extends ForwardingBlobStore {
   }
 
   /** {@code name} is unique, and consists of letters, digits, hyphens and underscores. */
-  public StagingBuffer openBuffer(String name) {
-    StagingBuffer buffer = new StagingBuffer(this, name);
+  public StagingBuffer openBuffer(String name, String holderKey) {
+    StagingBuffer buffer = new StagingBuffer(this, name, holderKey);
     buffersByName.put(name, buffer);
     return buffer;
   }
@@ -114,7 +131,7 @@ public final class StagingBlobStore extends ForwardingBlobStore {
       if (!isStaged(location)) {
         throw e;
       }
-      content = holders.findFile(location, true);
+      content = findUnuploadedContent(location);
       return content == null ? store.readAll(location) : content;
     }
   }
@@ -130,7 +147,7 @@ public final class StagingBlobStore extends ForwardingBlobStore {
       if (info.isPresent()) {
         return info;
       }
-      content = holders.findFile(location, true);
+      content = findUnuploadedContent(location);
     }
     return content == null
         ? store.findInfo(location)
@@ -164,13 +181,16 @@ public final class StagingBlobStore extends ForwardingBlobStore {
 
   /** Ensures that a staged file is at its own location, for programs that read only the store. */
   void uploadFile(String location) throws IOException {
-    if (unstagedLocations.getIfPresent(location) == null) {
-      byte[] content = holders.findFile(location, true);
-      if (content != null && store.findInfo(location).isEmpty()) {
-        store.writeAll(location, content);
-      }
-      unstagedLocations.put(location, true);
+    if (isRecent(location) && store.findInfo(location).isEmpty()) {
+      store.writeAll(location, readAll(location));
     }
+  }
+
+  /** Returns the part of a directory's name between its prefix and the name of its buffer. */
+  static String formatOrigin(String holderKey) {
+    Preconditions.checkArgument(
+        holderKey.length() == HOLDER_KEY_LENGTH, "holderKey '%s' has another length", holderKey);
+    return holderKey + HexFormat.of().toHexDigits(getEpochMinutes());
   }
 
   void cacheFiles(Map<String, byte[]> files) {
@@ -182,27 +202,61 @@ public final class StagingBlobStore extends ForwardingBlobStore {
   }
 
   private @Nullable StagingBuffer findBuffer(String location) {
-    int prefixIndex = location.indexOf(DIRECTORY_PREFIX);
-    int nameStart = prefixIndex + DIRECTORY_PREFIX.length();
-    int nameEnd = prefixIndex < 0 ? -1 : location.indexOf('/', nameStart);
-    return nameEnd < 0 ? null : buffersByName.get(location.substring(nameStart, nameEnd));
+    Matcher directory = matchDirectory(location);
+    return directory == null ? null : buffersByName.get(directory.group(3));
+  }
+
+  private static @Nullable Matcher matchDirectory(String location) {
+    if (!location.contains(DIRECTORY_PREFIX)) {
+      return null;
+    }
+    Matcher directory = DIRECTORY_PATTERN.matcher(location);
+    return directory.find() ? directory : null;
+  }
+
+  private static int getEpochMinutes() {
+    return (int) TimeUnit.MILLISECONDS.toMinutes(System.currentTimeMillis());
+  }
+
+  private static boolean isRecent(String location) {
+    return getEpochMinutes()
+            - HexFormat.fromHexDigits(requireNonNull(matchDirectory(location)).group(2))
+        <= RECENT_AGE.toMinutes();
+  }
+
+  private byte @Nullable [] askHolders(String location, boolean isLastResort) throws IOException {
+    return holders.findFile(
+        location, requireNonNull(matchDirectory(location)).group(1), isLastResort);
+  }
+
+  /** For a file that the store lacks. The holders of an old one can have left for good. */
+  private byte @Nullable [] findUnuploadedContent(String location) throws IOException {
+    try {
+      return askHolders(location, true);
+    } catch (IOException e) {
+      // Its upload can have finished meanwhile.
+      if (isRecent(location) && store.findInfo(location).isEmpty()) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   /**
-   * Returns null if the file is probably in the store. The masters come first, because the store
+   * Returns null if the file is probably in the store. The holders come first, because the store
    * can be stalled.
    */
   private byte @Nullable [] findLikelyContent(String location) {
     StagingBuffer buffer = findBuffer(location);
     byte[] content = buffer == null ? null : buffer.findFile(location);
     content = content == null ? contents.getIfPresent(location) : content;
-    if (content != null || unstagedLocations.getIfPresent(location) != null) {
+    if (content != null || !isRecent(location) || unstagedLocations.getIfPresent(location) != null) {
       return content;
     }
     try {
-      content = holders.findFile(location, false);
+      content = askHolders(location, false);
     } catch (IOException _) {
-      // The masters are asked again if the store lacks the file.
+      // The holders are asked again if the store lacks the file.
       return null;
     }
     if (content == null) {
@@ -257,7 +311,7 @@ public final class StagingBlobStore extends ForwardingBlobStore {
       try {
         return action.readFrom(openSource());
       } catch (NoSuchFileException _) {
-        byte[] content = holders.findFile(location, true);
+        byte[] content = findUnuploadedContent(location);
         if (content != null) {
           replaceSource(content);
         }

@@ -6,7 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files that one writer has finished, until they are durable on the masters or in the store.
+ * The files that one writer has finished, until they are durable on two workers or in the store.
  * Thread-safe.
  */
 public final class StagingBuffer implements AutoCloseable {
@@ -20,10 +20,12 @@ public final class StagingBuffer implements AutoCloseable {
   private final Map<String, byte[]> files = new HashMap<>();
 
   private Map<String, byte[]> newFiles = new LinkedHashMap<>();
+  private String origin;
   private long sizeBytes;
   private boolean isClosed;
 
-  StagingBuffer(StagingBlobStore store, String name) {
+  StagingBuffer(StagingBlobStore store, String name, String holderKey) {
+    origin = StagingBlobStore.formatOrigin(holderKey);
     this.store = store;
     this.name = name;
   }
@@ -32,8 +34,13 @@ public final class StagingBuffer implements AutoCloseable {
    * Returns the directory to use instead of {@code parent}. A file in it is not durable until the
    * caller of {@link #takeFiles} has made it so.
    */
-  public String resolveDirectory(String parent) {
-    return parent + StagingBlobStore.DIRECTORY_PREFIX + name;
+  public synchronized String resolveDirectory(String parent) {
+    return parent + StagingBlobStore.DIRECTORY_PREFIX + origin + name;
+  }
+
+  /** Makes later directories name other holders, and the current time. */
+  public synchronized void setHolderKey(String holderKey) {
+    origin = StagingBlobStore.formatOrigin(holderKey);
   }
 
   /** Returns the contents of the files since the previous call. They stay readable. */
@@ -60,7 +67,7 @@ public final class StagingBuffer implements AutoCloseable {
   }
 
   /** Returns false if the caller must write the file to the store. */
-  synchronized boolean tryAddFile(String location, byte[] content) {
+  public synchronized boolean tryAddFile(String location, byte[] content) {
     if (isClosed || sizeBytes + content.length > MAX_BUFFER_BYTES) {
       return false;
     }

@@ -1,5 +1,7 @@
 package io.crossdock.streaming;
 
+import io.crossdock.metastore.stream.UploadGuard;
+import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
 import com.google.common.base.Ticker;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -10,8 +12,6 @@ import io.crossdock.metastore.history.StoredErrors;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.JobOwnership;
-import io.crossdock.metastore.staging.BatchLedger;
-import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
@@ -19,7 +19,6 @@ import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.stream.JobEpoch;
-import io.crossdock.protocol.stream.StageFiles;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.Lane;
@@ -78,8 +77,7 @@ public final class StreamManager implements StreamService {
   private static final Duration CLIENT_EVICTION_INTERVAL = Duration.ofSeconds(2);
 
   private final MasterContext context;
-  private final StagingService staging;
-  private final Map<JobEpoch, BatchLedger> ledgers = new ConcurrentHashMap<>();
+  private final ClusterStaging staging;
   private final StreamTables tables;
   private final AdminClients adminClients;
   private final TopicInspector topics;
@@ -104,13 +102,13 @@ public final class StreamManager implements StreamService {
   private final AtomicLong outputsVersion = new AtomicLong();
   private volatile boolean closed;
 
-  private StreamManager(MasterContext context, StagingService staging) {
-    this.staging = staging;
+  private StreamManager(MasterContext context) {
     this.context = context;
     SecretCipher cipher = new SecretCipher(context.config().nodeSecret());
     adminClients = new AdminClients(cipher);
     topics = new TopicInspector(adminClients, KAFKA_ATTEMPT_COUNT);
     periodicInspector = new TopicInspector(adminClients, 1);
+    staging = new ClusterStaging(context, workers, periodicInspector);
     systemTables =
         new StreamSystemTables(
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
@@ -128,9 +126,13 @@ public final class StreamManager implements StreamService {
                 new StoredErrors(context.blobStore(), context.config())));
   }
 
-  public static StreamService start(MasterContext context, StagingService staging) {
-    StreamManager manager = new StreamManager(context, staging);
-    context.transport().registerHandler(StageFiles.class, manager::stageFiles);
+  public static StreamService start(MasterContext context) {
+    StreamManager manager = new StreamManager(context);
+    context
+        .transport()
+        .registerHandler(
+            UploadProgress.class,
+            (progress, _) -> manager.postEvent(progress.job(), new CheckpointCoordinator.UploadProgressed(progress)));
     // The clock must also see the steps that precede the first job.
     manager.clockTask.start(
         "stream-clock", CLOCK_INTERVAL, manager.new ClusterEnvironment()::getConfirmedMillis);
@@ -260,26 +262,9 @@ public final class StreamManager implements StreamService {
     return lease.masterName().equals(context.config().name());
   }
 
-  private void stageFiles(StageFiles request, MessageContext origin) {
-    BatchLedger ledger = ledgers.get(request.job());
-    if (ledger == null) {
-      origin.replyFailure(
-          new IllegalStateException("the epoch %s has ended".formatted(request.job())));
-      return;
-    }
-    ledger
-        .stageBatch(origin.getPayload())
-        .whenComplete((_, failure) -> {
-          if (failure == null) {
-            origin.reply(new StageFiles.Staged());
-          } else {
-            origin.replyFailure(failure);
-          }
-        });
-  }
-
   private void handleLogChange(MetadataSnapshot snapshot) {
-    long version = snapshot.getVersion(StreamCatalog.OUTPUTS.name(), null);
+    long version =
+        Math.max(snapshot.getVersion(StreamCatalog.OUTPUTS.name(), null), snapshot.getVersion(UploadGuard.HOLDS.name(), null));
     if (outputsVersion.getAndSet(version) != version) {
       eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.OutputsChanged()));
     }
@@ -294,14 +279,9 @@ public final class StreamManager implements StreamService {
 
   private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
     ClusterEnvironment environment = new ClusterEnvironment();
-    JobEpoch job = new JobEpoch(lease.jobId(), lease.epoch());
-    BatchLedger ledger =
-        new BatchLedger(lease, context.log().getLocalSnapshot().getIndex(), staging::storeBatch);
-    ledgers.put(job, ledger);
     CheckpointCoordinator coordinator =
         new CheckpointCoordinator(
-            lease, environment, context.log(), tables, executor, history, ledger);
-
+            lease, environment, context.log(), tables, executor, history, staging);
     try {
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED) {
         Event event =
@@ -312,8 +292,6 @@ public final class StreamManager implements StreamService {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } finally {
-      ledgers.remove(job);
     }
   }
 

@@ -98,6 +98,10 @@ public final class DataDirectory implements AutoCloseable {
     return path.resolve("derived");
   }
 
+  Path getStagingDirectory() {
+    return path.resolve("staged");
+  }
+
   Path getSegmentDirectory() {
     return path.resolve("segments");
   }

@@ -44,10 +44,6 @@ final class MasterLinks implements AutoCloseable {
     links.values().forEach(link -> link.markAccepted(master));
   }
 
-  List<NodeAddress> listAddresses() {
-    return List.copyOf(links.keySet());
-  }
-
   List<Connection> listAcceptedConnections() {
     return links.values().stream()
         .map(MasterLink::getAcceptedConnection)

@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import java.util.List;
+import java.util.stream.Stream;
 import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.plan.scan.PlacementMap;
@@ -35,6 +37,7 @@ final class PeerDirectory {
   private final Map<Connection, PlacementMap> maps = new HashMap<>();
   private PlacementMap map = PlacementMap.EMPTY;
   private Map<String, NodeAddress> shardPeers = Map.of();
+  private volatile List<NodeAddress> replicaPeers = List.of();
 
   /** Workers that have left a list and have not joined one since. */
   private final Set<NodeAddress> lostWorkers = new HashSet<>();
@@ -91,7 +94,18 @@ final class PeerDirectory {
         .anyMatch(peer -> !peer.failureDomain().equals(localWorker.failureDomain()))) {
       peers.removeIf(peer -> peer.failureDomain().equals(localWorker.failureDomain()));
     }
-    store.setPeers(peers.stream().map(WorkerInfo::address).collect(Collectors.toSet()));
+    replicaPeers = peers.stream().map(WorkerInfo::address).distinct().toList();
+    store.setPeers(Set.copyOf(replicaPeers));
+  }
+
+  /** Returns the workers that may hold a copy of this worker's data. */
+  List<NodeAddress> listReplicaPeers() {
+    return replicaPeers;
+  }
+
+  /** Includes this worker. */
+  synchronized List<NodeAddress> listLiveWorkers() {
+    return Stream.concat(Stream.of(localWorker.address()), shardPeers.values().stream()).toList();
   }
 
   /** Two masters can list different incarnations of a worker. */

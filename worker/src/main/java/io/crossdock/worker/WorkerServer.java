@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import io.crossdock.worker.staging.BatchHolder;
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.exchange.SegmentId;
@@ -97,6 +99,7 @@ public final class WorkerServer implements AutoCloseable {
   private final LocalBuckets buckets;
   private final TaskManager tasks;
   private final StreamWorker streams;
+  private final BatchHolder batchHolder;
   private final PeerDirectory peers;
   private final MasterLinks masterLinks;
   private final ScheduledExecutorService timer =
@@ -181,16 +184,16 @@ public final class WorkerServer implements AutoCloseable {
 
     derivedData = new DerivedDataService(context, copyReaders);
     tasks = new TaskManager(context);
-    streams = new StreamWorker(context);
     peers = new PeerDirectory(info, store, shardStore, blobStore);
+    batchHolder = new BatchHolder(context, dataDirectory.getStagingDirectory(), peers::listReplicaPeers);
+    streams = new StreamWorker(context, batchHolder);
     masterLinks =
         new MasterLinks(
             master -> new MasterLink(transport, master, info, timer, this::removeMaster));
     blobStore
         .getStaging()
         .setHolders(
-            new StagedFileClient(
-                () -> masterLinks.listAddresses().stream().map(transport::getConnection).toList()));
+new StagedFileClient(transport, peers::listLiveWorkers));
     transport.registerHandler(MasterList.class, (list, _) -> masterLinks.applyList(list));
     // The warm-up precedes the first list of peers, and must compile the same code.
     store.chooseCompression(config.masters());
@@ -203,6 +206,13 @@ public final class WorkerServer implements AutoCloseable {
     transport.registerHandler(LiveParts.class, (parts, _) -> buckets.applyLiveParts(parts));
     new DeletionReceiver(context, shardStore, derivedData, streams).registerHandlers();
     HeapGuard.addPool(memoryPool);
+  }
+
+  private void collectEndedEpochs() {
+    List<Connection> masters = listMasters();
+    if (!masters.isEmpty()) {
+      batchHolder.collectEndedEpochs(masters.get(ThreadLocalRandom.current().nextInt(masters.size())));
+    }
   }
 
   /**
@@ -250,6 +260,7 @@ public final class WorkerServer implements AutoCloseable {
       server.scheduleRepeatedly(server::adaptShardStore, DISK_CACHE_ADAPTATION_INTERVAL);
     }
     server.scheduleRepeatedly(server::sendHeartbeats, Duration.ofMillis(HEARTBEAT_INTERVAL_MILLIS));
+    server.scheduleRepeatedly(server::collectEndedEpochs, Duration.ofSeconds(COLLECTION_INTERVAL_SECONDS));
     server.scheduleRepeatedly(
         server::collectEndedJobs, Duration.ofSeconds(COLLECTION_INTERVAL_SECONDS));
     LOG.info(
@@ -453,7 +464,7 @@ public final class WorkerServer implements AutoCloseable {
     try {
       do {
         Thread.sleep(DRAIN_NOTICE_PERIOD);
-      } while ((tasks.getTaskCount() > 0 || streams.hasTasks() || !peers.tryHandOffShards())
+      } while ((tasks.getTaskCount() > 0 || streams.hasTasks() || batchHolder.hasBatches() || !peers.tryHandOffShards())
           && deadlineNanos - System.nanoTime() > 0);
       context
           .segmentStore()

@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.promises;
 
+import java.util.function.Function;
 import io.crossdock.faulttests.promises.Operation.Failure;
 import io.crossdock.faulttests.promises.Violation.Promise;
 import java.nio.file.Path;
@@ -30,13 +31,14 @@ final class CheckRun {
       String bootstrapServers,
       LedgerImports imports,
       Path historyFile,
+      Function<StreamOutput, String> createSqlFormatter,
       FaultSchedule schedule)
       throws Exception {
     List<Violation> violations = new ArrayList<>();
     try (History history = new History(historyFile);
         Workload workload = new Workload(jdbcUrl, bootstrapServers, imports, history)) {
       try {
-        workload.startClients();
+        workload.startClients(createSqlFormatter);
         System.out.println("The workload is running; history: " + historyFile.toAbsolutePath());
         schedule.injectFaults(workload, history);
         workload.finishClients();

@@ -65,6 +65,7 @@ public final class RemoteCheck implements Callable<Integer> {
             bootstrapServers,
             new LedgerImports(sharedDirectory),
             historyFile,
+            StreamOutput::getCreateSql,
             (workload, history) -> {
               Thread.sleep(Duration.ofSeconds(healthySeconds));
               System.out.println("Faults are permitted");

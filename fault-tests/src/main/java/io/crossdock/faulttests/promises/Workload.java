@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.promises;
 
+import java.util.function.Function;
 import com.google.common.util.concurrent.Futures;
 import io.crossdock.bench.runtime.Tasks;
 import io.crossdock.bench.stream.EventTopic;
@@ -155,7 +156,7 @@ final class Workload implements AutoCloseable {
   }
 
   /** Creates the tables and streams, and starts the clients. No fault may precede its return. */
-  void startClients() throws InterruptedException, TimeoutException {
+  void startClients(Function<StreamOutput, String> createSqlFormatter) throws InterruptedException, TimeoutException {
     try (RecordingClient client = createClient()) {
       Stream.of(
               BatchStatements.SETUP_STATEMENTS.stream(),
@@ -163,7 +164,7 @@ final class Workload implements AutoCloseable {
               Stream.of("CREATE USER $reader PASSWORD '" + passwordSuffix + "'"),
               StreamOutput.listSetupStatements(bootstrapServers, topic.getName()).stream(),
               Stream.of(SinkConsumer.formatCreateSql(bootstrapServers, sinkTopic.getName())),
-              Stream.of(StreamOutput.values()).map(StreamOutput::getCreateSql))
+              Stream.of(StreamOutput.values()).map(createSqlFormatter))
           .flatMap(statements -> statements)
           .forEach(sql -> requireSuccess(client.executeSql(Kind.SETUP, "", sql)));
       requireSuccess(client.executeSql(Kind.REWRITE, 0, RewriteStatements.formatInsert(0)));

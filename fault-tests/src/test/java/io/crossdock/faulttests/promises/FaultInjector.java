@@ -362,7 +362,7 @@ final class FaultInjector {
         });
   }
 
-  /** Makes every source commit its checkpoints on the masters. */
+  /** Makes every source commit its checkpoints on the workers. */
   void stageCheckpoints() throws Exception {
     try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl());
         Statement statement = connection.createStatement()) {
@@ -375,7 +375,7 @@ final class FaultInjector {
       }
       assertThat(names).as("the sources of the workload").isNotEmpty();
       for (String name : names) {
-        statement.execute("ALTER SOURCE %s SET (checkpoint_storage = 'masters')".formatted(name));
+        statement.execute("ALTER SOURCE %s SET (checkpoint_storage = 'workers')".formatted(name));
       }
     }
     workload.waitForProgress();
@@ -396,16 +396,27 @@ final class FaultInjector {
         });
   }
 
-  void corruptStagedFiles(IsolatedNode master) throws Exception {
+  /** Neither the writer nor its peer can upload the damaged batches. */
+  void corruptStagedFiles() throws Exception {
     runFault(
-        "corrupt the staged files of " + master,
+        "corrupt the staged files of all workers in phase UPLOAD, and kill one",
         Set.of(),
-        false,
+        true,
         () -> {
+          IsolatedNode worker = chooseWorker();
+          List<IsolatedNode> pausedNodes = stallPhase(Phase.UPLOAD, worker);
           AtomicInteger fileCount = new AtomicInteger();
           TestCluster.waitUntil(
-              master + " has had 100 corrupt batches",
-              () -> fileCount.addAndGet(master.corruptFiles("glob:**/staged/*", random)) >= 100);
+              "the workers have had 100 corrupt batches",
+              () -> {
+                for (IsolatedNode holder : cluster.getWorkers()) {
+                  fileCount.addAndGet(holder.corruptFiles("glob:**/staged/*", random));
+                }
+                return fileCount.get() >= 100;
+              });
+          worker.killProcess();
+          pausedNodes.forEach(node -> node.sendSignal("CONT"));
+          workload.waitForService(Set.of());
         });
   }
 

@@ -82,14 +82,23 @@ enum FaultScenario {
     @Override
     void injectFaults(FaultInjector faults) throws Exception {
       faults.stageCheckpoints();
-      IsolatedNode leader = faults.findLeader();
-      faults.killNode(leader, UPLOAD);
-      faults.destroyNode(faults.findLeader(), UPLOAD);
-      faults.restartWithOldDisk(leader, UPLOAD);
-      faults.corruptStagedFiles(faults.findLeader());
-      faults.pauseNode(faults.chooseFollower(), ANY);
+      faults.destroyNode(faults.chooseWorker(), UPLOAD);
+      faults.killTwoWorkersDuringUpload();
+      faults.killNode(faults.findLeader(), UPLOAD);
+      faults.pauseNode(faults.chooseWorker(), UPLOAD);
+      faults.fillDisk(faults.chooseWorker());
+      faults.corruptStagedFiles();
       faults.destroyWorkersDuringStoreOutage(Duration.ofMinutes(2));
+      faults.restartCluster(UPLOAD, false);
       faults.restartCluster(UPLOAD, true);
+    }
+
+    /** The other outputs of the first source cannot be computed again, so its job stages nothing. */
+    @Override
+    String formatCreateSql(StreamOutput output) {
+      return output == StreamOutput.WINDOW_TOTALS
+          ? output.getCreateSql().replace("$first_source", "$third_source")
+          : output.getCreateSql();
     }
   },
 
@@ -130,6 +139,10 @@ enum FaultScenario {
 
   abstract void injectFaults(FaultInjector faults) throws Exception;
 
+  String formatCreateSql(StreamOutput output) {
+    return output.getCreateSql();
+  }
+
   /**
    * The arguments are the scenario, the seed, the output directory and the Garage executable. The
    * JVM must be the first process of its own user, mount, network and PID namespaces.
@@ -159,6 +172,7 @@ enum FaultScenario {
             cluster.getBootstrapServers(),
             new LedgerImports(Files.createDirectories(outputDirectory.resolve("added-files"))),
             outputDirectory.resolve("history.jsonl"),
+            this::formatCreateSql,
             (workload, history) ->
                 injectFaults(new FaultInjector(cluster, workload, history, seed)));
     if (!isValid) {

@@ -4,111 +4,136 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
-/** Checkpoints whose files are only on the masters. */
+/** Checkpoints whose files are only on the workers, because a dangling link blocks the uploads. */
 class StagedCheckpointTest {
-  private static final String STATE_QUERY =
-      "SELECT (SELECT sum(n) FROM counts), (SELECT count(*) FROM counts), count(*), sum(v) FROM history";
+  private static StreamFixture fixture;
+  private static TestCluster cluster;
+
+  /** A source with a view and a sink, whose first three events are visible but not uploaded. */
+  private static final class StagedJob {
+    final String name;
+    final String stateQuery;
+    final Path tableDirectory;
+
+    StagedJob(String name) throws Exception {
+      this.name = name;
+      stateQuery =
+          "SELECT (SELECT sum(n) FROM %1$s_counts), (SELECT count(*) FROM %1$s_counts), count(*), sum(v) FROM %1$s_history"
+              .formatted(name);
+      fixture.createSource(name, 1, "v INTEGER");
+      tableDirectory =
+          fixture.createTables("CREATE TABLE %s_history (v INTEGER)".formatted(name)).getFirst();
+      fixture.executeSql(
+          "ALTER SOURCE %s SET (checkpoint_storage = 'workers')".formatted(name),
+          "CREATE SINK %1$s_ingest INTO %1$s_history AS SELECT v FROM %1$s".formatted(name),
+          "CREATE MATERIALIZED VIEW %1$s_counts AS SELECT v, count(*) AS n FROM %1$s GROUP BY v"
+              .formatted(name));
+      Files.createSymbolicLink(tableDirectory.resolve("data"), Path.of("missing"));
+      fixture.waitForCheckpoints(name + "_ingest", 3);
+      fixture.waitForCheckpoints(name + "_counts", 3);
+      fixture.sendValues(name, 1, 2);
+      fixture.waitForRows(stateQuery, "2|2|2|3");
+      fixture.sendValues(name, 2);
+      fixture.waitForRows(stateQuery, "3|2|3|5");
+    }
+
+    void allowUploads() throws IOException {
+      Files.delete(tableDirectory.resolve("data"));
+    }
+
+    void dropJob() throws Exception {
+      fixture.executeSql("DROP SOURCE %s CASCADE".formatted(name), "DROP TABLE %s_history".formatted(name));
+      TestCluster.waitUntil("the workers have deleted all batches", () -> !hasBatches());
+    }
+  }
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = new StreamFixture("staged-checkpoints", "--masters=1", "--workers=2");
+    cluster = fixture.getCluster();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
 
   @Test
-  void stagedFilesSurviveTheLossOfAllWorkersAndOneMaster(@TempDir Path backupDirectory)
-      throws Exception {
-    try (StreamFixture fixture = startStreams("--masters=3")) {
-      TestCluster cluster = fixture.getCluster();
-      fixture.sendValues("events", 1, 2, 2);
-      fixture.waitForRows(STATE_QUERY, "3|2|3|5");
-      assertThat(StreamFixture.countFiles(List.of(getWarehouse(cluster)), ".parquet")).isZero();
-      assertThat(StreamFixture.countFiles(List.of(getWarehouse(cluster)), ".segment")).isZero();
+  void oneRestartedWorkerSuppliesAllCheckpoints() throws Exception {
+    StagedJob job = new StagedJob("kept");
 
-      assertThat(listBatches(cluster)).isNotEmpty();
-
-      // Nothing can be computed again.
-      fixture.deleteRecordsBefore("events", 0, 3);
-      fixture.executeSql("BACKUP TO '%s'".formatted(backupDirectory));
-      for (String name : List.of("worker-1", "worker-2", "master-2")) {
-        cluster.destroyNode(name);
-      }
-      cluster.startNodes("worker-1", "worker-2", "master-2");
-      fixture.sendValues("events", 2, 3);
-      fixture.waitForRows(STATE_QUERY, "5|3|5|10");
-
-      TestCluster.waitUntil(
-          "the masters have deleted the uploaded batches", () -> listBatches(cluster).isEmpty());
-      cluster.restartCluster();
-      fixture.sendValues("events", 3);
-      fixture.waitForRows(STATE_QUERY, "6|3|6|13");
-
-      try (TestCluster restored =
-          TestCluster.start(
-              "restored-staged",
-              "--masters=1",
-              "--workers=1",
-              "--restore-from=" + backupDirectory)) {
-        TestCluster.waitUntil(
-            "the restored outputs have caught up",
-            () -> restored.queryRows(STATE_QUERY).equals(List.of("6|3|6|13")));
-      }
-    }
+    // Nothing can be computed again.
+    fixture.deleteRecordsBefore("kept", 0, 3);
+    cluster.killNode("master-1");
+    cluster.killNode("worker-1");
+    cluster.destroyNode("worker-2");
+    job.allowUploads();
+    cluster.startNodes("master-1", "worker-1");
+    fixture.sendValues("kept", 2, 3);
+    fixture.waitForRows(job.stateQuery, "5|3|5|10");
+    cluster.startNodes("worker-2");
+    job.dropJob();
   }
 
   @Test
-  void otherEnginesFindStagedFilesAndDroppedOnesDisappear() throws Exception {
-    try (StreamFixture fixture = startStreams("--masters=1")) {
-      TestCluster cluster = fixture.getCluster();
-      fixture.sendValues("events", 1, 2);
-      fixture.waitForRows(STATE_QUERY, "2|2|2|3");
-      JsonNode table = PackedCheckpointTest.loadTable(cluster.getEnvironment(), "history");
-      assertThat(Path.of(table.path("metadata-location").asString())).exists();
-      assertThat(table.findValuesAsString("manifest-list"))
-          .isNotEmpty()
-          .allMatch(location -> Files.exists(Path.of(location)));
-      assertThat(StreamFixture.countFiles(List.of(getWarehouse(cluster)), ".parquet")).isOne();
+  void computesTheCheckpointsOfLostDisksAgainWithoutGoingBack() throws Exception {
+    StagedJob job = new StagedJob("lost");
+    cluster.destroyNode("worker-1");
+    cluster.destroyNode("worker-2");
+    job.allowUploads();
+    cluster.startNodes("worker-1", "worker-2");
+    fixture.assertRows("SELECT committed_offset FROM system.source_offsets WHERE topic = 'lost'", "3", "3");
 
-      fixture.executeSql("DROP MATERIALIZED VIEW counts");
-      TestCluster.waitUntil(
-          "the master has deleted the uploaded batches", () -> listBatches(cluster).isEmpty());
-      TestCluster.waitUntil(
-          "the view's files are deleted",
-          () ->
-              StreamFixture.countFiles(List.of(getWarehouse(cluster)), ".segment") == 0
-                  && StreamFixture.countFiles(List.of(getWarehouse(cluster)), ".parquet") == 1);
-      fixture.executeSql("ALTER SOURCE events SET (checkpoint_storage = 'blob_store')");
-      fixture.sendValues("events", 4);
-      fixture.waitForRows("SELECT sum(v) FROM history", "7");
-      assertThat(listBatches(cluster)).isEmpty();
-      fixture.assertRefused("ALTER SOURCE events SET (checkpoint_storage = 'peers')", "22023");
+    // The query waits for the replay.
+    fixture.assertRows(job.stateQuery, "3|2|3|5");
+    fixture.sendValues("lost", 2, 3);
+    fixture.waitForRows(job.stateQuery, "5|3|5|10");
+    fixture.executeSql("DELETE FROM lost_history WHERE v = 1");
+    fixture.assertRows(job.stateQuery, "5|3|4|9");
+    job.dropJob();
+  }
+
+  @Test
+  void statementsWaitForTheUploadsAndABackupReadsTheWorkers(@TempDir Path backupDirectory) throws Exception {
+    StagedJob job = new StagedJob("held");
+    fixture.executeSql("BACKUP TO '%s'".formatted(backupDirectory), "CREATE TABLE unrelated (v INTEGER)");
+    for (String sql :
+        List.of(
+            "TRUNCATE held_history",
+            "PAUSE JOB held_counts",
+            "CREATE MATERIALIZED VIEW reader AS SELECT count(*) AS n FROM held_history")) {
+      fixture.assertRefused("SET statement_timeout = '1s'; " + sql, "57014");
     }
-  }
+    job.allowUploads();
+    fixture.executeSql("CREATE MATERIALIZED VIEW reader AS SELECT count(*) AS n FROM held_history");
+    fixture.sendValues("held", 4);
+    fixture.waitForRows("TABLE reader", "4");
+    TestCluster.waitUntil("a job whose table has a reader stages nothing", () -> !hasBatches());
+    fixture.assertRefused("ALTER SOURCE held SET (checkpoint_storage = 'peers')", "22023");
 
-  private static StreamFixture startStreams(String masterOption) throws Exception {
-    StreamFixture fixture = new StreamFixture("staged-checkpoints", masterOption, "--workers=2");
-    fixture.createSource("events", 1, "v INTEGER");
-    fixture.executeSql(
-        "ALTER SOURCE events SET (checkpoint_storage = 'masters')",
-        "CREATE TABLE history (v INTEGER)",
-        "CREATE SINK ingest INTO history AS SELECT v FROM events",
-        "CREATE MATERIALIZED VIEW counts AS SELECT v, count(*) AS n FROM events GROUP BY v");
-    return fixture;
-  }
-
-  private static Path getWarehouse(TestCluster cluster) {
-    return cluster.getCommands().getDirectory().resolve("blobs");
-  }
-
-  private static List<String> listBatches(TestCluster cluster) {
-    List<String> names = new ArrayList<>();
-    for (String master : List.of("master-1", "master-2", "master-3")) {
-      Path directory = cluster.getDataDirectory(master);
-      String[] found = directory.resolve("staged").toFile().list();
-      names.addAll(found == null ? List.of() : List.of(found));
+    try (TestCluster restored =
+        TestCluster.start("restored-staged", "--masters=1", "--workers=1", "--restore-from=" + backupDirectory)) {
+      TestCluster.waitUntil(
+          "the restored outputs have caught up", () -> restored.queryRows(job.stateQuery).equals(List.of("4|3|4|9")));
     }
-    return names;
+    fixture.executeSql("DROP MATERIALIZED VIEW reader");
+    job.dropJob();
+  }
+
+  private static boolean hasBatches() {
+    return Stream.of("worker-1", "worker-2")
+        .map(worker -> cluster.getDataDirectory(worker).resolve("staged").toFile().list())
+        .anyMatch(names -> names != null && names.length > 0);
   }
 }

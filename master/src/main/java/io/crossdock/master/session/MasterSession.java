@@ -1,5 +1,6 @@
 package io.crossdock.master.session;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
@@ -199,9 +200,26 @@ final class MasterSession implements Session {
               false,
               createdSavepointCount,
               () ->
-                  getTransaction()
-                      .executor
-                      .describe(parsed, types, createScope(parsed.statement(), false))));
+                  repeatAfterReplay(
+                      () -> {},
+                      () ->
+                          getTransaction()
+                              .executor
+                              .describe(parsed, types, createScope(parsed.statement(), false)))));
+    }
+  }
+
+  /** Runs {@code planning} again, after {@code preparation}, if it has lacked a staged file. */
+  private <T> T repeatAfterReplay(Runnable preparation, Supplier<T> planning) {
+    try {
+      return planning.get();
+    } catch (QueryException e) {
+      if (settings.isRepeatableRead()
+          || !ReplayWait.tryWaitForFiles(e, services.context().log(), requireNonNull(currentCancellation))) {
+        throw e;
+      }
+      preparation.run();
+      return planning.get();
     }
   }
 
@@ -527,7 +545,10 @@ final class MasterSession implements Session {
                         createScope(parsed.statement(), true),
                         result.cancellation));
     try {
-      result.delegate = execution.get();
+      result.delegate =
+          parsed.statement() instanceof Statement.Query
+              ? repeatAfterReplay(result::renewSnapshot, execution)
+              : execution.get();
     } catch (QueryException e) {
       throw result.findSnapshotLoss(e).orElse(e);
     }
@@ -933,24 +954,31 @@ final class MasterSession implements Session {
       try {
         return delegate.readBatch();
       } catch (QueryException e) {
-        QueryException loss = findSnapshotLoss(e).orElseThrow(() -> e);
+        Optional<QueryException> snapshotLoss = findSnapshotLoss(e);
+        QueryException loss = snapshotLoss.orElse(e);
         // A cursor or portal must not see what has happened since a later statement began.
         if (execution == null
             || statementIndex != startedStatementCount
-            || !owner.equals(transaction)) {
+            || !owner.equals(transaction)
+            || !(snapshotLoss.isPresent()
+                || ReplayWait.tryWaitForFiles(e, services.context().log(), cancellation))) {
           throw loss;
         }
         List<ResultColumn> columns = delegate.getColumns();
         delegate.close();
-        pin.close();
-        owner.changes.getReads().discardStatementReads();
-        pin = owner.changes.acquireStatementPin();
+        renewSnapshot();
         delegate = execution.get();
         if (!Objects.equals(delegate.getColumns(), columns)) {
           throw loss;
         }
         return readOrRestart();
       }
+    }
+
+    void renewSnapshot() {
+      pin.close();
+      owner.changes.getReads().discardStatementReads();
+      pin = owner.changes.acquireStatementPin();
     }
 
     Optional<QueryException> findSnapshotLoss(QueryException failure) {

@@ -1,5 +1,6 @@
 package io.crossdock.metadata.raft;
 
+import java.util.function.Predicate;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.metadata.CommandParts;
@@ -94,6 +95,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
       Math.clamp(Runtime.getRuntime().maxMemory() / 16, MAX_COMMAND_BYTES, 1 << 30);
 
   private final MasterConfig config;
+  private volatile Predicate<MetadataTransaction> commitGuard = _ -> true;
   private final Transport transport;
   private final MetadataStore store = new MetadataStore();
   private final DiskProbe diskProbe = new DiskProbe();
@@ -371,8 +373,19 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
         : CompletableFuture.completedFuture(new ReadState(currentTerm, null));
   }
 
+  /**
+   * {@code guard} precedes each commit, and can block and add reads and writes. Its result false
+   * counts as a conflict.
+   */
+  public void setCommitGuard(Predicate<MetadataTransaction> guard) {
+    commitGuard = guard;
+  }
+
   @Override
   public boolean commit(MetadataTransaction transaction) {
+    if (transaction.isGuarded() && !commitGuard.test(transaction)) {
+      return false;
+    }
     byte[] command = encodeEntry(transaction.buildCommand(UUID.randomUUID().toString()));
     return callLeader(leaderName -> appendCommand(leaderName, command))
             .filter(outcome -> outcome != MetadataCommand.Outcome.EXPIRED)

@@ -248,6 +248,8 @@ public final class BackupRestorer {
 
   private void commitStep(Restore restore, Consumer<MetadataTransaction> step) {
     log.update(transaction -> {
+      // No job runs yet, and the guard cannot read encoded values.
+      transaction.skipGuard();
       checkState(
           !hasCatalog(transaction) && transaction.get(KEYSPACE, KEY).equals(Optional.of(restore)),
           "another master has continued the restore");

@@ -79,8 +79,10 @@ public final class BackupWriter {
           "reader_leases",
           "restore",
           "retained_versions",
+          "stream_checkpoint_undo",
           "stream_pack_prefixes",
-          "stream_staging_progress",
+          "stream_pending_uploads",
+          "stream_upload_holds",
           "takeover_intents",
           "worker_clocks");
 

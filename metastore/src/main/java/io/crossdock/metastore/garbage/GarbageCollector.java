@@ -158,10 +158,6 @@ public final class GarbageCollector implements AutoCloseable {
     deletionListener = listener;
   }
 
-  public void setBatchReader(BatchReader reader) {
-    packs.setBatchReader(reader);
-  }
-
   void setDeletionGuard(LongPredicate guard) {
     deletionGuard = guard;
   }

@@ -1,25 +1,18 @@
 package io.crossdock.metastore.garbage;
 
-import static java.util.Objects.requireNonNull;
-
-import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
-import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.FilePack;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
@@ -41,14 +34,8 @@ final class PackExpiry {
    */
   static final int RETAINED_ROUNDS = 90;
 
-  /** The same for staged files, which occupy the masters' disks. */
-  static final int STAGED_ROUNDS = 20;
-
   /** The unreadable files are collected once for the groups of this many rounds. */
   static final int BATCH_ROUNDS = 5;
-
-  /** An upload of staged files starts once it has collected this much. */
-  private static final long UPLOAD_BYTES = 2 << 20;
 
   private static final class Progress {
     long roundCount;
@@ -68,16 +55,11 @@ final class PackExpiry {
   private final Executor executor;
   private final Map<String, Progress> progressByDirectory = new HashMap<>();
   private long round;
-  private volatile BatchReader batchReader = _ -> null;
 
   PackExpiry(MetadataLog log, BlobStore blobStore, Executor executor) {
     this.log = log;
     this.blobStore = blobStore;
     this.executor = executor;
-  }
-
-  void setBatchReader(BatchReader reader) {
-    batchReader = reader;
   }
 
   /** Returns the last log index that precedes all packs. */
@@ -106,22 +88,13 @@ final class PackExpiry {
       List<PinnedVersions.Version> pinnedVersions,
       TablePins tablePins,
       LongPredicate deletionGuard) {
-    Map<String, PackGroup> groups = snapshot.list(PackGroup.KEYSPACE);
-    Set<String> directories = groups.keySet();
+    Set<String> directories = snapshot.list(PackGroup.KEYSPACE).keySet();
     progressByDirectory.keySet().retainAll(directories);
-    Set<String> unpacked = new HashSet<>();
-    Map<String, Progress> due =
-        new TreeMap<>(
-            Comparator.comparingLong(
-                    (String key) -> snapshot.getVersion(PackGroup.KEYSPACE.name(), key))
-                .thenComparing(Comparator.naturalOrder()));
+    List<String> unpacked = new ArrayList<>();
+    Map<String, Progress> due = new HashMap<>();
     for (String directory : directories) {
       Progress progress = progressByDirectory.computeIfAbsent(directory, _ -> new Progress());
-      int retainedRounds =
-          requireNonNull(groups.get(directory)).batchIds().isEmpty()
-              ? RETAINED_ROUNDS
-              : STAGED_ROUNDS;
-      if (++progress.roundCount == retainedRounds) {
+      if (++progress.roundCount == RETAINED_ROUNDS) {
         progress.requiredIndex = snapshot.getIndex();
       }
       boolean isIdle = progress.attempt == null || progress.attempt.isDone();
@@ -129,7 +102,7 @@ final class PackExpiry {
       if (progress.attempt != null && progress.attempt.getNow(false)) {
         unpacked.add(directory);
       } else if (isIdle
-          && progress.roundCount >= retainedRounds
+          && progress.roundCount >= RETAINED_ROUNDS
           && progress.requiredIndex <= releasedIndex) {
         due.put(directory, progress);
       }
@@ -154,31 +127,16 @@ final class PackExpiry {
                   || pinnedVersions.stream().anyMatch(version -> version.mayContainFile(file));
       due.forEach((directory, progress) ->
           progress.attempt =
-              CompletableFuture.supplyAsync(
-                  () -> tryUnpackGroup(directory, requireNonNull(groups.get(directory)), isNeeded),
-                  executor));
+              CompletableFuture.supplyAsync(() -> tryUnpackGroup(directory, isNeeded), executor));
     }
-    // A table's files can be in an earlier group than the one that names the table.
-    long firstStagedIndex =
-        directories.stream()
-            .filter(directory -> !requireNonNull(groups.get(directory)).batchIds().isEmpty())
-            .filter(directory -> !unpacked.contains(directory))
-            .mapToLong(directory -> snapshot.getVersion(PackGroup.KEYSPACE.name(), directory))
-            .reduce(Long.MAX_VALUE, Math::min);
-    unpacked.removeIf(
-        directory -> snapshot.getVersion(PackGroup.KEYSPACE.name(), directory) > firstStagedIndex);
     if (!unpacked.isEmpty()) {
       log.update(transaction ->
           unpacked.forEach(directory -> transaction.remove(PackGroup.KEYSPACE, directory)));
     }
   }
 
-  private boolean tryUnpackGroup(String directory, PackGroup group, Predicate<String> isNeeded) {
+  private boolean tryUnpackGroup(String directory, Predicate<String> isNeeded) {
     try {
-      if (!group.batchIds().isEmpty()) {
-        uploadBatches(group.batchIds(), isNeeded);
-        return true;
-      }
       List<String> unpacked = new ArrayList<>();
       for (BlobInfo pack : blobStore.list(directory)) {
         // Garbage has the spelling of the directory, which a listing need not keep.
@@ -199,48 +157,6 @@ final class PackExpiry {
       LOGGER.warn("The unpacking of {} failed and will be repeated", directory, e);
       return false;
     }
-  }
-
-  private void uploadBatches(List<BatchId> ids, Predicate<String> isNeeded) throws IOException {
-    List<Map.Entry<String, byte[]>> files = new ArrayList<>();
-    long sizeBytes = 0;
-    for (BatchId id : ids) {
-      byte[] batch = batchReader.readBatch(id);
-      if (batch == null) {
-        // It must not stop the deletion of all garbage.
-        LOGGER.error(
-            "No master has the staged batch {}, so its files are lost unless they were uploaded",
-            id);
-        continue;
-      }
-      for (Map.Entry<String, byte[]> file : FileBatch.decodeFiles(batch).entrySet()) {
-        if (isNeeded.test(file.getKey())) {
-          files.add(file);
-          sizeBytes += file.getValue().length;
-        }
-      }
-      if (sizeBytes >= UPLOAD_BYTES) {
-        uploadFiles(files);
-        sizeBytes = 0;
-      }
-    }
-    uploadFiles(files);
-  }
-
-  /** Writes and then clears {@code files}. */
-  private void uploadFiles(List<Map.Entry<String, byte[]>> files) {
-    var _ =
-        ConcurrentCalls.mapAll(
-            files,
-            file -> {
-              try {
-                blobStore.writeAll(file.getKey(), file.getValue());
-                return true;
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            });
-    files.clear();
   }
 
   /** A damaged pack stays, but must not stop the deletion of all garbage. */

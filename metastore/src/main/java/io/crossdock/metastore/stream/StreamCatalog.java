@@ -293,7 +293,6 @@ public final class StreamCatalog {
 
   /** Schedules the deletion of the packs of a job whose epoch has ended, or ends now. */
   public static void discardUncommittedPacks(MetadataTransaction transaction, String jobId) {
-    transaction.remove(StagingProgress.KEYSPACE, jobId);
     transaction
         .get(PACK_PREFIXES, jobId)
         .ifPresent(prefix -> {

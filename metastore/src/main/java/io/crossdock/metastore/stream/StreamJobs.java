@@ -51,7 +51,7 @@ public final class StreamJobs {
     return streamSources(view, jobId).anyMatch(StreamOptions::stagesCheckpoints);
   }
 
-  private static Stream<SourceDefinition> streamSources(MetadataView view, String jobId) {
+  public static Stream<SourceDefinition> streamSources(MetadataView view, String jobId) {
     return Stream.concat(
             Stream.of(jobId),
             StreamCatalog.listOutputs(view, jobId).stream()

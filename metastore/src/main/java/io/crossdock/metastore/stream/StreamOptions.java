@@ -204,14 +204,14 @@ public final class StreamOptions {
   }
 
   /**
-   * Returns true if the files of checkpoints commit on the masters' disks, and are uploaded later.
-   * That keeps the blob store's latency and stalls out of the freshness. It is off by default,
-   * because each master receives every byte of the job, which has not been measured on a large
-   * cluster. Turn it on for a source on S3 that needs a freshness below 2 s, and writes a few MB/s
-   * at most. See journal/staged-checkpoints.md.
+   * Returns true if the files of checkpoints commit on two workers' disks, and are uploaded beside
+   * the next checkpoints. That keeps the blob store's latency and stalls out of the freshness. It is
+   * off by default, because it has not run on a large cluster, and most tests of streams have not
+   * run with it. Turn it on for a source on S3 that needs a freshness below 2 s. See
+   * journal/staged-checkpoints.md.
    */
   public static boolean stagesCheckpoints(SourceDefinition source) {
-    return parseSwitch(source.options(), CHECKPOINT_STORAGE, "blob_store", "masters");
+    return parseSwitch(source.options(), CHECKPOINT_STORAGE, "blob_store", "workers");
   }
 
   /** Returns zero if an event counts however late it is. */

@@ -1,5 +1,7 @@
 package io.crossdock.metastore.stream;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -88,6 +90,15 @@ public record StreamOutput(
   /** Returns the tables that have the job's id. The target of a sink is an ordinary table. */
   public List<String> listMaintainedTableIds() {
     return sinkName == null ? List.of(tableId, errorTableId) : List.of(errorTableId);
+  }
+
+  /** Returns the ids of the relations that it reads or writes. */
+  public Set<String> listUsedTableIds() {
+    Set<String> ids = new HashSet<>(joinedTableIds.values());
+    dependencies.forEach(dependency -> ids.add(dependency.relationId()));
+    ids.add(tableId);
+    ids.add(errorTableId);
+    return ids;
   }
 
   /** Returns the step that replaces wrong rows and state. */

@@ -1,93 +1,102 @@
 package io.crossdock.protocol.stream;
 
-import io.crossdock.rpc.Connection;
-import io.crossdock.rpc.Lane;
-import io.crossdock.rpc.Response;
-import io.crossdock.storage.StagingBlobStore;
+import java.util.concurrent.BlockingQueue;
+import java.util.Collection;
+import java.time.Duration;
+import io.crossdock.protocol.stream.StagingMessages.FileFound;
+import io.crossdock.protocol.stream.StagingMessages.FindFile;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.BlockingQueue;
+import io.crossdock.rpc.Lane;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import io.crossdock.rpc.NodeAddress;
 import org.jspecify.annotations.Nullable;
-
+import io.crossdock.rpc.Response;
+import java.util.Set;
+import com.google.common.base.Splitter;
+import io.crossdock.storage.StagingBlobStore;
+import java.util.function.Supplier;
+import io.crossdock.rpc.Transport;
 /**
- * Reads staged files from the masters. It asks all at once, so a master that is frozen or behind
- * delays no read. Thread-safe.
+ * Reads staged files from the two workers that their locations name. It asks both at once, so one
+ * that is frozen delays no read of a file that the other has. Thread-safe.
  */
 public final class StagedFileClient implements StagingBlobStore.Holders {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /** With a majority's answer, the wait for the remaining masters. */
-  private static final Duration MINORITY_TIMEOUT = Duration.ofMillis(500);
+  /** The timeout while the blob store has not been asked. */
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Each master sends a file of up to this size. A larger one is then fetched from the first. */
+  /** Each holder sends a file of up to this size. A larger one is then fetched from the first. */
   private static final int MAX_UNSOLICITED_BYTES = 64 << 10;
 
-  /** The reply has the content as payload, unless that exceeds {@code maxBytes}. */
-  public record FindFile(String location, int maxBytes) {}
+  private record Answer(NodeAddress holder, @Nullable Response<FileFound> response) {}
 
-  /** {@code sizeBytes} is -1 if the master lacks the file. */
-  public record FileFound(int sizeBytes) {}
+  private final Transport transport;
+  private final Supplier<Collection<NodeAddress>> liveWorkers;
 
-  private record Answer(Connection master, @Nullable Response<FileFound> response) {}
+  public StagedFileClient(Transport transport, Supplier<Collection<NodeAddress>> liveWorkers) {
+    this.transport = transport;
+    this.liveWorkers = liveWorkers;
+  }
 
-  private final Supplier<List<Connection>> masters;
-
-  /** {@code masters} returns a connection to each master, whether it is reachable or not. */
-  public StagedFileClient(Supplier<List<Connection>> masters) {
-    this.masters = masters;
+  /** Returns the text by which a location names its holders. It reveals no address. */
+  public static String formatHolderKey(NodeAddress writer, NodeAddress peer) {
+    return hashAddress(writer) + hashAddress(peer);
   }
 
   @Override
-  public byte @Nullable [] findFile(String location, boolean asksAll) throws IOException {
-    List<Connection> connections = masters.get();
+  public byte @Nullable [] findFile(String location, String holderKey, boolean isLastResort)
+      throws IOException {
+    Set<String> hashes =
+        Set.copyOf(Splitter.fixedLength(holderKey.length() / 2).splitToList(holderKey));
+    Duration timeout = isLastResort ? TIMEOUT : SHORT_TIMEOUT;
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-    connections.forEach(master -> requestFile(master, location, MAX_UNSOLICITED_BYTES, answers));
-    int absentCount = 0;
-    boolean isPresent = false;
-    for (int pendingCount = connections.size(); pendingCount > 0; pendingCount--) {
-      boolean isAbsent = !isPresent && absentCount > connections.size() / 2;
-      Answer answer =
-          isAbsent && !asksAll ? null : takeAnswer(answers, isAbsent ? MINORITY_TIMEOUT : TIMEOUT);
-      if (answer == null) {
-        break;
+    int pendingCount = 0;
+    for (NodeAddress worker : liveWorkers.get()) {
+      if (hashes.contains(hashAddress(worker))) {
+        requestFile(worker, new FindFile(location, MAX_UNSOLICITED_BYTES), timeout, answers);
+        pendingCount++;
       }
+    }
+    int absentCount = 0;
+    for (; pendingCount > 0; pendingCount--) {
+      Answer answer = takeAnswer(answers);
       Response<FileFound> response = answer.response();
       if (response != null && response.message().sizeBytes() > response.payload().length) {
         BlockingQueue<Answer> content = new LinkedBlockingQueue<>();
-        requestFile(answer.master(), location, Integer.MAX_VALUE, content);
-        answer = takeAnswer(content, TIMEOUT);
-        response = answer == null ? null : answer.response();
-        isPresent |= response == null;
+        requestFile(answer.holder(), new FindFile(location, Integer.MAX_VALUE), TIMEOUT, content);
+        response = takeAnswer(content).response();
       }
       if (response != null && response.message().sizeBytes() >= 0) {
         return response.payload();
       }
       absentCount += response == null ? 0 : 1;
     }
-    if (isPresent || absentCount <= connections.size() / 2) {
+    if (absentCount < hashes.size()) {
       throw new IOException(
-          "the file %s may not be uploaded yet, and only %d of %d masters answered"
-              .formatted(location, absentCount, connections.size()));
+          "the file %s is not in the blob store, and only %d of the %d workers that staged it answered"
+              .formatted(location, absentCount, hashes.size()));
     }
     return null;
   }
 
-  private static void requestFile(
-      Connection master, String location, int maxBytes, BlockingQueue<Answer> answers) {
-    master
-        .request(Lane.SHORT_QUERY, new FindFile(location, maxBytes), FileFound.class, TIMEOUT)
-        .whenComplete((response, _) -> answers.add(new Answer(master, response)));
+  private static String hashAddress(NodeAddress address) {
+    return Hashing.murmur3_32_fixed().hashUnencodedChars(address.toString()).toString();
   }
 
-  private static @Nullable Answer takeAnswer(BlockingQueue<Answer> answers, Duration timeout)
-      throws IOException {
+  private void requestFile(
+      NodeAddress holder, FindFile request, Duration timeout, BlockingQueue<Answer> answers) {
+    transport
+        .getConnection(holder)
+        .request(Lane.SHORT_QUERY, request, FileFound.class, timeout)
+        .whenComplete((response, _) -> answers.add(new Answer(holder, response)));
+  }
+
+  private static Answer takeAnswer(BlockingQueue<Answer> answers) throws IOException {
     try {
-      return answers.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return answers.take();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw (IOException)

@@ -1,5 +1,6 @@
 package io.crossdock.protocol.stream;
 
+import io.crossdock.protocol.stream.StagingMessages.StageFiles;
 import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.SourceDefinition;
@@ -133,6 +134,9 @@ public sealed interface StreamCommand {
       long publishedId,
       List<MessageBatch> batches)
       implements StreamCommand {}
+
+  /** No log entry needs the worker's staged batches below {@code count}, nor their copies. */
+  record ReleaseBatches(JobEpoch job, long count) implements StreamCommand {}
 
   /**
    * Stops the tasks of this and every earlier epoch.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A message from a stream task to its coordinator. Every file that it names is durable, in the blob
- * store or on the masters.
+ * store or on two workers.
  */
 public sealed interface StreamReport {
   DeploymentId deployment();

@@ -11,7 +11,6 @@ import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metadata.raft.Voters;
 import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.garbage.SnapshotPins;
-import io.crossdock.metastore.staging.StagingService;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Failures;
@@ -283,27 +282,6 @@ public final class MasterGroup implements AutoCloseable {
 
   public Connection getConnection(String masterName) {
     return transport.getConnection(requireNonNull(knownAddresses.get(masterName)));
-  }
-
-  /** Returns this group as the holders of staged files. */
-  public StagingService.Masters asStagingMasters(Supplier<Voters> voters) {
-    return new StagingService.Masters() {
-      @Override
-      public Voters getVoters() {
-        return voters.get();
-      }
-
-      @Override
-      public Connection getConnection(String masterName) {
-        return MasterGroup.this.getConnection(masterName);
-      }
-
-      @Override
-      public boolean isResponsive(String masterName) {
-        Peer peer = peers.get(masterName);
-        return peer != null && !peer.isSuspected();
-      }
-    };
   }
 
   private MasterStatus getLocalStatus() {

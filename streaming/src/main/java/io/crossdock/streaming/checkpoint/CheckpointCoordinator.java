@@ -1,19 +1,24 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metadata.MetadataSnapshot;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Longs;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metastore.lease.JobLease;
-import io.crossdock.metastore.staging.BatchLedger;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.PendingUploads;
+import io.crossdock.metastore.stream.Replay;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
@@ -48,7 +53,7 @@ import org.slf4j.LoggerFactory;
  * blob store ends the epoch, so that the next coordinator restores the last completed checkpoints.
  *
  * <pre>
- * STARTING -> RUNNING  the restart delay has passed and a worker has reported its clock
+ * STARTING -> RUNNING  the restart delay has passed, the earlier uploads have ended and a worker has reported its clock
  * STARTING -> IDLE     no output is running
  * any -> ENDING        a failure or timeout, a commit after which the job should move, a change of an idle job, or no deployment remains
  * ENDING -> STOPPED    the log has the next epoch
@@ -63,6 +68,7 @@ public final class CheckpointCoordinator {
   private static final long MAX_FIRST_INTERVAL_MILLIS = 1000;
 
   private static final long IDLE_CHECK_MILLIS = 1000;
+  private static final long UPLOAD_CHECK_MILLIS = 20;
 
   /** A checkpoint is logged if it takes longer than both this and its interval. */
   private static final long MIN_SLOW_MILLIS = 2000;
@@ -82,13 +88,15 @@ public final class CheckpointCoordinator {
 
   public record ReportReceived(StreamReport report) implements Event {}
 
+  public record UploadProgressed(UploadProgress progress) implements Event {}
+
   public record WorkerLost(NodeAddress worker) implements Event {}
 
   public record WorkerDraining(NodeAddress worker) implements Event {}
 
   public record LeaseLost() implements Event {}
 
-  /** The local log has another version of {@link StreamCatalog#OUTPUTS}. */
+  /** The local log has another version of {@link StreamCatalog#OUTPUTS}, or a new hold. */
   public record OutputsChanged() implements Event {}
 
   /** The clocks, the workers and Kafka. Only {@link #readPartitionCount} blocks. */
@@ -123,12 +131,18 @@ public final class CheckpointCoordinator {
   private final JobHistory history;
   private final EpochFailures failures;
   private final WorkerHealth workerHealth;
-
+  private final StagingEnvironment staging;
+  private final StagedUploads uploads;
   private final Deployments deployments;
   private State state = State.STARTING;
   private long deadlineMillis;
   private @Nullable JobProgress progress;
   private @Nullable List<DeploymentStart> firstStarts;
+  private @Nullable UploadRecovery uploadRecovery;
+
+  /** The time since which a commit has been waiting for uploads. */
+  private @Nullable Long uploadWaitMillis;
+
   private long intervalMillis;
   private long commitDurationMillis;
 
@@ -145,7 +159,8 @@ public final class CheckpointCoordinator {
       StreamTables tables,
       Executor executor,
       JobHistory history,
-      BatchLedger ledger) {
+      StagingEnvironment staging) {
+    this.staging = staging;
     this.environment = environment;
     this.log = log;
     this.tables = tables;
@@ -153,7 +168,8 @@ public final class CheckpointCoordinator {
     job = new JobEpoch(lease.jobId(), lease.epoch());
     failures = new EpochFailures(job, log, tables, history);
     workerHealth = new WorkerHealth(job, history);
-    checkpointLog = new CheckpointLog(log, tables, lease, executor, ledger);
+    uploads = new StagedUploads(job, environment, staging);
+    checkpointLog = new CheckpointLog(log, tables, lease, executor, uploads);
     deployments =
         new Deployments(
             job, log, tables, history, environment::sendCommand, checkpointLog::recordStop);
@@ -196,6 +212,7 @@ public final class CheckpointCoordinator {
     switch (event) {
       case TimerFired() -> handleTimer();
       case ReportReceived(StreamReport report) -> handleReport(report);
+      case UploadProgressed(UploadProgress progressed) -> handleUploadProgress(progressed);
       case LeaseLost() -> stop();
       case OutputsChanged() -> {
         if (state == State.RUNNING || state == State.IDLE) {
@@ -250,6 +267,10 @@ public final class CheckpointCoordinator {
 
   private void startEpoch() {
     if (progress == null) {
+      if (!tryFinishUploads()) {
+        deadlineMillis = getNowMillis() + UPLOAD_CHECK_MILLIS;
+        return;
+      }
       progress = checkpointLog.beginEpoch();
     }
     if (firstStarts == null) {
@@ -270,12 +291,60 @@ public final class CheckpointCoordinator {
               job.jobId(),
               usableWorkers,
               starts.stream().mapToInt(DeploymentStart::getMaxWorkerCount).max().orElseThrow()));
+      if (checkpointLog.stagesFiles()) {
+        uploads.setWorkers(deployments.getWorkers(), log.getLocalSnapshot());
+      }
       history.getRetentionClock().restoreValue(progress, confirmedMillis, getNowMillis());
       firstStarts = null;
       transitionTo(State.RUNNING, getNowMillis());
       startDeployments(starts, advanceClocks(checkpointLog.getNextCheckpointId()));
       releaseOtherWorkers();
     }
+  }
+
+  /** Returns false while the checkpoints of an earlier epoch wait for their upload. */
+  private boolean tryFinishUploads() {
+    if (uploadRecovery == null) {
+      // The local log has the lease, and so every entry of the earlier epochs.
+      MetadataSnapshot snapshot = log.getLocalSnapshot();
+      if (snapshot.get(PendingUploads.KEYSPACE, job.jobId()).isEmpty()) {
+        return true;
+      }
+      uploadRecovery = new UploadRecovery(staging, job.jobId(), snapshot);
+    }
+    UploadRecovery.Result result =
+        uploadRecovery.pollResult(environment.getLiveWorkers(), getNowMillis(), environment.getEpochMillis());
+    if (result == UploadRecovery.Result.WAITING) {
+      if (uploadRecovery.isOverdue(getNowMillis())) {
+        history.setLastError("the job waits for the workers that hold its last checkpoints to upload them");
+      }
+      return false;
+    }
+    if (result == UploadRecovery.Result.LOST) {
+      LOGGER.warn("Stream job {} computes its last checkpoints again, because no worker has their files", job);
+    }
+    checkpointLog.finishUploads(result == UploadRecovery.Result.LOST);
+    return true;
+  }
+
+  private void handleUploadProgress(UploadProgress progressed) {
+    if (state != State.RUNNING) {
+      return;
+    }
+    if (progressed.error() != null) {
+      abortEpoch(
+          "worker %s cannot upload: %s".formatted(deployments.getWorkers().get(progressed.workerIndex()), progressed.error()));
+      return;
+    }
+    uploads.recordProgress(progressed);
+    if (uploadWaitMillis != null) {
+      requestTimer();
+    }
+    deadlineMillis = Math.min(deadlineMillis, getRetirementMillis());
+  }
+
+  private long getRetirementMillis() {
+    return Math.max(getNowMillis(), uploads.getRetirementMillis(log.getLocalSnapshot()));
   }
 
   private List<DeploymentStart> logStarts() {
@@ -314,11 +383,14 @@ public final class CheckpointCoordinator {
     }
     deployments.stopConnectedDeployments();
     CheckpointSchedule schedule = computeSchedule(nowMillis);
+    uploadWaitMillis = schedule.commitMillis() <= nowMillis ? uploadWaitMillis : null;
     if (deployments.getAll().isEmpty()) {
       // The next epoch selects its workers for the new outputs.
       endEpoch();
+    } else if (uploads.getRetirementMillis(log.getLocalSnapshot()) <= nowMillis) {
+      checkpointLog.retireUploads();
     } else if (schedule.commitMillis() <= nowMillis) {
-      commitCheckpoint();
+      commitOrWaitForUploads();
     } else if (schedule.timeoutMillis() <= nowMillis) {
       handleTimeouts();
     } else if (deployments.getStartMillis() <= nowMillis) {
@@ -336,7 +408,7 @@ public final class CheckpointCoordinator {
     } else if (schedule.triggerMillis() <= nowMillis) {
       triggerCheckpoint();
     } else {
-      deadlineMillis = Math.min(schedule.getDeadlineMillis(), deployments.getStartMillis());
+      deadlineMillis = Longs.min(schedule.getDeadlineMillis(), deployments.getStartMillis(), getRetirementMillis());
     }
   }
 
@@ -353,14 +425,17 @@ public final class CheckpointCoordinator {
         deployments.stopDeployment(stalled);
         continue;
       }
-      List<NodeAddress> stalledWorkers = stalled.listStalledWorkers();
-      String error =
-          "workers %s did not acknowledge within %d s"
-              .formatted(stalledWorkers, history.getCheckpointTimeout().toSeconds());
-      history.recordTimeout(stalledWorkers, getNowMillis());
-      abortEpoch(error);
+      abortAfterTimeout(stalled.listStalledWorkers(), "acknowledge");
       return;
     }
+  }
+
+  private void abortAfterTimeout(List<NodeAddress> stalledWorkers, String operation) {
+    String error =
+        "workers %s did not %s within %d s"
+            .formatted(stalledWorkers, operation, history.getCheckpointTimeout().toSeconds());
+    history.recordTimeout(stalledWorkers, getNowMillis());
+    abortEpoch(error);
   }
 
   private void updateConfirmedTime() {
@@ -469,6 +544,7 @@ public final class CheckpointCoordinator {
       case StreamReport.Acknowledgement acknowledgement -> {
         if (deployment.recordAcknowledgement(acknowledgement, getNowMillis())) {
           history.recordCpuTime(acknowledgement);
+          uploads.requireStagedBatches();
           if (deployment.isAcknowledged()) {
             requestTimer();
           }
@@ -477,8 +553,26 @@ public final class CheckpointCoordinator {
     }
   }
 
-  private void commitCheckpoint() {
+  private void commitOrWaitForUploads() {
     List<RunningDeployment> acknowledged = deployments.list(RunningDeployment::isAcknowledged);
+    boolean isEarly = uploads.canCommitEarly(log.getLocalSnapshot(), acknowledged);
+    List<NodeAddress> uploadingWorkers = uploads.listUploadingWorkers();
+    if (isEarly || uploadingWorkers.isEmpty()) {
+      uploadWaitMillis = null;
+      commitCheckpoint(acknowledged, isEarly);
+      return;
+    }
+    uploadWaitMillis = requireNonNullElse(uploadWaitMillis, getNowMillis());
+    long timeoutMillis = uploadWaitMillis + history.getCheckpointTimeout().toMillis();
+    if (timeoutMillis <= getNowMillis()) {
+      abortAfterTimeout(uploadingWorkers, "upload their files");
+    } else {
+      // A hold can end meanwhile.
+      deadlineMillis = Math.min(timeoutMillis, getNowMillis() + RETRY_DELAY_MILLIS);
+    }
+  }
+
+  private void commitCheckpoint(List<RunningDeployment> acknowledged, boolean isEarly) {
     boolean isPartial = acknowledged.size() < deployments.getAll().size();
     markLaggingDeployments(acknowledged);
     Map<SourceDefinition, OptionalInt> partitionCounts = new HashMap<>();
@@ -503,6 +597,7 @@ public final class CheckpointCoordinator {
       checkpointLog.commitCheckpoint(
           acknowledged,
           isPartial,
+          isEarly,
           history.getPackPolicy().needsMetadataPack(acknowledgedMillis),
           statistics,
           summary);
@@ -588,6 +683,9 @@ public final class CheckpointCoordinator {
     long compactionCount =
         deployments.list(deployment -> deployment.getPlan().compactions().isRunning()).size();
 
+    // The visible tables of a replay have lost files.
+    boolean isReplaying = log.getLocalSnapshot().get(Replay.KEYSPACE, job.jobId()).isPresent();
+
     // The order rotates, so that each deployment gets its turn to compact.
     List<RunningDeployment> ordered = new ArrayList<>(acknowledged);
     Collections.rotate(
@@ -606,7 +704,7 @@ public final class CheckpointCoordinator {
       } else if (!abortStalledRewrites(plan)) {
         deployments.startPublications(deployment, getNowMillis());
         StreamCommand compaction =
-            plan.compactions().planAfterCommit(checkpoint, compactionCount < plan.workers().size());
+            plan.compactions().planAfterCommit(checkpoint, compactionCount < plan.workers().size() && !isReplaying);
         if (compaction != null) {
           int workerIndex =
               Math.floorMod(

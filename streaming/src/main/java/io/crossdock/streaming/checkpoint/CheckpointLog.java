@@ -1,5 +1,9 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.CheckpointUndo;
+import io.crossdock.metastore.stream.PendingUploads;
+import io.crossdock.metastore.stream.Replay;
+import io.crossdock.metastore.stream.UploadGuard;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -7,7 +11,6 @@ import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.lease.JobLease;
-import io.crossdock.metastore.staging.BatchLedger;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;
@@ -15,7 +18,6 @@ import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.PackPrefix;
 import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SourceInput;
-import io.crossdock.metastore.stream.StagingProgress;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
@@ -59,7 +61,7 @@ final class CheckpointLog {
   private final Executor executor;
   private final Map<String, Integer> commitCounts = new HashMap<>();
   private final String packPrefix;
-  private final BatchLedger ledger;
+  private final StagedUploads uploads;
   private boolean hasWorkerPacks;
   private boolean stagesFiles;
   private long packCount;
@@ -76,8 +78,8 @@ final class CheckpointLog {
 
   /** {@code executor} prepares the commits of several tables concurrently. */
   CheckpointLog(
-      MetadataLog log, StreamTables tables, JobLease lease, Executor executor, BatchLedger ledger) {
-    this.ledger = ledger;
+      MetadataLog log, StreamTables tables, JobLease lease, Executor executor, StagedUploads uploads) {
+    this.uploads = uploads;
     this.log = log;
     commitQueue = new CommitQueue(log, lease.masterName(), COMMIT_TICKET_TIMEOUT, executor);
     this.tables = tables;
@@ -97,8 +99,39 @@ final class CheckpointLog {
 
   /** Returns true if the next epoch would make its files durable in another way. */
   boolean hasOutdatedDurability(MetadataSnapshot snapshot) {
-    return stagesFiles != StreamJobs.stagesCheckpoints(snapshot, lease.jobId())
+    return stagesFiles != shouldStageFiles(snapshot)
         || (!stagesFiles && hasWorkerPacks != PackPolicy.needsWorkerPacks(snapshot));
+  }
+
+  private boolean shouldStageFiles(MetadataSnapshot snapshot) {
+    return StreamJobs.stagesCheckpoints(snapshot, lease.jobId())
+        && ReplayableJobs.isReplayable(snapshot, lease.jobId());
+  }
+
+  private void verifyLease(MetadataTransaction transaction) {
+    lease.verify(transaction);
+    transaction.skipGuard();
+  }
+
+  /** Ends the {@link PendingUploads} of an earlier epoch. */
+  void finishUploads(boolean areLost) {
+    log.update(transaction -> {
+      verifyLease(transaction);
+      if (areLost) {
+        CheckpointUndo.rewindJob(transaction, lease.jobId());
+      } else {
+        CheckpointUndo.retireAll(transaction, lease.jobId());
+      }
+    });
+  }
+
+  /** Logs the uploads of this epoch that have finished. */
+  void retireUploads() {
+    log.update(transaction -> {
+      verifyLease(transaction);
+      uploads.writeProgress(transaction, false);
+    });
+    uploads.recordWrite(null);
   }
 
   /** Returns the id of the job's next checkpoint. */
@@ -110,7 +143,7 @@ final class CheckpointLog {
   JobProgress beginEpoch() {
     JobProgress started =
         log.updateAndGet(transaction -> {
-          lease.verify(transaction);
+          verifyLease(transaction);
           MetadataSnapshot snapshot = transaction.getSnapshot();
           JobProgress previous =
               transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
@@ -132,9 +165,11 @@ final class CheckpointLog {
                   previous.nowMicros(),
                   previous.lastCheckpoint());
           transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
-          stagesFiles = StreamJobs.stagesCheckpoints(snapshot, lease.jobId());
+          stagesFiles = shouldStageFiles(snapshot);
+          UploadGuard.setGuarded(
+              transaction, lease.jobId(), stagesFiles || snapshot.get(Replay.KEYSPACE, lease.jobId()).isPresent());
           hasWorkerPacks = !stagesFiles && PackPolicy.needsWorkerPacks(snapshot);
-          if (hasWorkerPacks || (BlobStores.isRemote(packPrefix) && !stagesFiles)) {
+          if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
             transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
           }
           return progress;
@@ -147,7 +182,7 @@ final class CheckpointLog {
   List<DeploymentStart> startGroups(
       Function<MetadataSnapshot, List<OutputGroup>> selector, SmallOutputs smallOutputs) {
     return log.updateAndGet(transaction -> {
-      lease.verify(transaction);
+      verifyLease(transaction);
       JobProgress progress = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
       List<DeploymentStart> starts = new ArrayList<>();
       for (OutputGroup group : selector.apply(transaction.getSnapshot())) {
@@ -160,7 +195,7 @@ final class CheckpointLog {
 
   /** Makes the next commits discard the files that their packs can have for {@code stopped}. */
   void recordStop(RunningDeployment stopped) {
-    if (hasWorkerPacks || stagesFiles) {
+    if (hasWorkerPacks) {
       long lastId = stopped.getInterval().checkpointId();
       List<String> directories = new ArrayList<>();
       for (StreamOutput output : stopped.getPlan().outputs()) {
@@ -177,7 +212,7 @@ final class CheckpointLog {
   /** Resumes the outputs that {@link FailedJoins} can resume. */
   void resumeFailedJoins(FutureClocks clocks) {
     log.update(transaction -> {
-      lease.verify(transaction);
+      verifyLease(transaction);
       FailedJoins.resumeOutputs(transaction, lease.jobId(), clocks);
     });
   }
@@ -191,7 +226,7 @@ final class CheckpointLog {
       Map<String, JoinedVersions> failedJoins,
       boolean endsEpoch) {
     log.update(transaction -> {
-      lease.verify(transaction);
+      verifyLease(transaction);
       if (endsEpoch) {
         lease.advanceEpoch(transaction);
       }
@@ -220,15 +255,18 @@ final class CheckpointLog {
    * and the epoch must end.
    *
    * @param isPartial whether other deployments can have files in the workers' packs
+   * @param isEarly see {@link StagedUploads}
    */
   void commitCheckpoint(
       List<RunningDeployment> deployments,
       boolean isPartial,
+      boolean isEarly,
       boolean needsMetadataPack,
       CheckpointStatistics statistics,
       Supplier<CheckpointSummary> summary) {
     boolean isPacked = !stagesFiles && (hasWorkerPacks || needsMetadataPack);
-    List<BatchLedger.Unlogged> loggedBatches = new ArrayList<>();
+    List<StreamOutput> outputs =
+        deployments.stream().flatMap(deployment -> deployment.listCommittingOutputs().stream()).toList();
     long checkpointId = nextCheckpointId;
     List<PendingCheckpoint> checkpoints =
         deployments.stream().map(RunningDeployment::getCheckpoint).toList();
@@ -251,31 +289,35 @@ final class CheckpointLog {
             || checkpoints.stream().anyMatch(PendingCheckpoint::hasWrittenFiles);
 
     commitQueue.updateInOrder(transaction -> {
-      lease.verify(transaction);
+      verifyLease(transaction);
       deployments.forEach(deployment -> verifyVersions(transaction, deployment));
+      if (isEarly && !uploads.verifyNoHold(transaction)) {
+        throw new OutputsChangedException();
+      }
 
       // This snapshot is later than every event of the checkpoint, so none that follows a
       // revocation is committed.
-      DependencyChecks.checkOutputs(
-          transaction.getSnapshot(),
-          deployments.stream()
-              .flatMap(deployment -> deployment.listCommittingOutputs().stream())
-              .toList());
+      DependencyChecks.checkOutputs(transaction.getSnapshot(), outputs);
       Set<String> erasedTableIds =
           changedTables.findErasedTables(transaction.getSnapshot(), checkpoints);
       Consumer<StreamTables> swap =
           writer -> changedTables.swapTables(writer, transaction, erasedTableIds);
-      long swapStartNanos = System.nanoTime();
-      if (stagesFiles) {
-        tables.prepareStaged(
-            lease.jobId() + "-" + checkpointId + "-m" + packCount++, swap, ledger::stageBatch);
-        loggedBatches.add(writeBatches(transaction, changedTables.getTableIds()));
-      } else if (isPacked) {
-        tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
-      } else {
-        swap.accept(tables);
-      }
-      statistics.addMetadataTime(System.nanoTime() - swapStartNanos);
+      Replay.stageCheckpoint(
+          transaction,
+          lease.jobId(),
+          outputs,
+          () -> {
+            long swapStartNanos = System.nanoTime();
+            if (isEarly) {
+              uploads.stageMetadata(tables, lease.jobId() + "-" + checkpointId + "-m" + packCount++, swap);
+            } else if (isPacked) {
+              tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
+            } else {
+              swap.accept(tables);
+            }
+            statistics.addMetadataTime(System.nanoTime() - swapStartNanos);
+            checkpoints.forEach(checkpoint -> writeOffsets(transaction, checkpoint));
+          });
       if (isPacked && hasPackedFiles) {
         writePackGroups(transaction, deployments, changedTables.getTableIds());
       }
@@ -301,13 +343,15 @@ final class CheckpointLog {
                       .orElseThrow()),
               summary.get()));
       changedTables.finishErasures(transaction, erasedTableIds);
+      if (isEarly) {
+        CheckpointUndo.stageUndo(transaction, lease.jobId(), checkpointId, outputs, listDirectories(deployments));
+      }
+      uploads.writeProgress(transaction, isEarly);
     });
     checkpoints.forEach(checkpoint ->
         committedMicros = Math.max(committedMicros, checkpoint.getNextInterval().nowMicros()));
     abandonedFiles.removeIf(files -> files.lastPackId() <= checkpointId);
-    if (stagesFiles) {
-      ledger.markLogged(loggedBatches.getLast());
-    }
+    uploads.recordWrite(isEarly ? checkpointId : null);
     nextCheckpointId++;
   }
 
@@ -327,21 +371,19 @@ final class CheckpointLog {
         });
   }
 
-  /**
-   * Logs all batches that are durable, also those of deployments that do not commit now. The
-   * deletion of their files then follows the upload.
-   */
-  private BatchLedger.Unlogged writeBatches(MetadataTransaction transaction, Set<String> tableIds) {
-    BatchLedger.Unlogged batches = ledger.listUnlogged();
-    if (!batches.ids().isEmpty() || !tableIds.isEmpty()) {
-      transaction.put(
-          PackGroup.KEYSPACE,
-          packPrefix + nextCheckpointId,
-          new PackGroup(List.copyOf(tableIds), batches.ids()));
-      transaction.put(StagingProgress.KEYSPACE, lease.jobId(), batches.progress());
-      discardAbandonedFiles(transaction);
+  /** Returns the directories of the files that the tasks of {@code deployments} have written. */
+  private static List<String> listDirectories(List<RunningDeployment> deployments) {
+    List<String> directories = new ArrayList<>();
+    for (RunningDeployment deployment : deployments) {
+      for (StreamOutput output : deployment.listCommittingOutputs()) {
+        directories.addAll(output.spec().listCheckpointDirectories(deployment.getCheckpoint().getId()));
+      }
+      CheckpointTables.Compaction compaction = deployment.getPlan().compactions().getFinishedCompaction();
+      if (compaction != null) {
+        directories.add(compaction.directory());
+      }
     }
-    return batches;
+    return directories;
   }
 
   private void discardAbandonedFiles(MetadataTransaction transaction) {
@@ -373,7 +415,6 @@ final class CheckpointLog {
     PendingCheckpoint checkpoint = deployment.getCheckpoint();
     List<StreamOutput> outputs = deployment.listCommittingOutputs();
     Set<String> rewritingIds = plan.rewrites().getOutputIds();
-    writeOffsets(transaction, checkpoint);
     Watermarks.writeWatermarks(transaction, outputs, checkpoint);
     ViewReaders.detachStaleReaders(transaction, deployment.getStaleIds(), outputs);
     plan.views().advanceCursors(transaction, outputs, rewritingIds);

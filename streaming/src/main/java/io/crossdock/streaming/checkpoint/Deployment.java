@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.Replay;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -198,7 +199,7 @@ record Deployment(
     Map<String, SourceOffsets> offsets =
         Maps.toMap(
             spec.sourceIds(),
-            sourceId -> StreamCatalog.getOffsets(snapshot, output.getInput(sourceId)));
+            sourceId -> Replay.getStartOffsets(snapshot, spec.jobId(), output.getInput(sourceId)));
     List<StreamCommand.OutputState> states = new ArrayList<>();
     for (int i = 0; i < workers.size(); i++) {
       int workerIndex = i;

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import java.util.function.Predicate;
 import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.ErrorRetraction;
@@ -127,21 +128,19 @@ public final class IcebergStreamTables implements StreamTables {
   @Override
   public void prepareStaged(
       String bufferName,
+      String holderKey,
       Consumer<StreamTables> preparation,
-      Function<byte[], CompletableFuture<?>> stager) {
+      Predicate<byte[]> stager) {
     StagingBlobStore staging = warehouse.blobStore().getStaging();
-    try (StagingBuffer buffer = staging.openBuffer(bufferName)) {
+    try (StagingBuffer buffer = staging.openBuffer(bufferName, holderKey)) {
       preparation.accept(
           new IcebergStreamTables(
               store.withMetadataDirectories(buffer::resolveDirectory), pins, warehouse));
       Map<String, byte[]> files = buffer.takeFiles();
-      if (!files.isEmpty()
-          && !stager
-              .apply(FileBatch.encodeFiles(files))
-              .handle((_, failure) -> failure == null)
-              .join()) {
+      if (!files.isEmpty() && !stager.test(FileBatch.encodeFiles(files))) {
         var _ = ConcurrentCalls.mapAll(files.entrySet(), file -> writeUnstaged(staging, file));
       }
+      buffer.releaseFiles(files);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import java.util.function.Predicate;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
@@ -57,13 +58,11 @@ public interface StreamTables {
   void preparePacked(String packLocation, Consumer<StreamTables> preparation);
 
   /**
-   * Like {@link #preparePacked}, but passes the files to {@code stager} as a batch. If its future
-   * fails, they are written to the blob store.
+   * Runs {@code preparation} with tables whose new metadata files are staged. {@code stager} gets
+   * them as a batch, and returns false if they must be written to the store instead.
    */
   void prepareStaged(
-      String bufferName,
-      Consumer<StreamTables> preparation,
-      Function<byte[], CompletableFuture<?>> stager);
+      String bufferName, String holderKey, Consumer<StreamTables> preparation, Predicate<byte[]> stager);
 
   /**
    * Returns the location of a version without rows, whose snapshots still have the removed files.

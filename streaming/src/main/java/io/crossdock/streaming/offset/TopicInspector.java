@@ -1,5 +1,9 @@
 package io.crossdock.streaming.offset;
 
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.common.config.TopicConfig;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -113,6 +117,34 @@ public final class TopicInspector {
     } catch (QueryException e) {
       LOGGER.debug("The partitions of source {} are unknown", source.name(), e);
       return OptionalInt.empty();
+    }
+  }
+
+  /** Returns how long the topic keeps every record; zero if that is unknown. */
+  public Duration readRetention(SourceDefinition source, Duration timeout) {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, KafkaSettings.getTopic(source));
+    Admin client = clients.acquireClient(source);
+    try {
+      Config config =
+          requireNonNull(
+              client
+                  .describeConfigs(List.of(topic), new DescribeConfigsOptions().timeoutMs((int) timeout.toMillis()))
+                  .all()
+                  .get()
+                  .get(topic));
+      long millis = Long.parseLong(config.get(TopicConfig.RETENTION_MS_CONFIG).value());
+      return config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)
+              || Long.parseLong(config.get(TopicConfig.RETENTION_BYTES_CONFIG).value()) >= 0
+          ? Duration.ZERO
+          : Duration.ofMillis(millis < 0 ? Long.MAX_VALUE : millis);
+    } catch (ExecutionException e) {
+      LOGGER.debug("The retention of source {} is unknown", source.name(), e);
+      return Duration.ZERO;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Duration.ZERO;
+    } finally {
+      clients.releaseClient(client);
     }
   }
 

@@ -244,6 +244,11 @@ public final class JobHistory {
     return List.copyOf(checkpoints);
   }
 
+  /** Replaces the cause of the job's restart. */
+  public synchronized void setLastError(String error) {
+    lastError = error;
+  }
+
   /** Returns the latest failure, unless a checkpoint has completed since. */
   public synchronized @Nullable String getLastError() {
     return lastError;

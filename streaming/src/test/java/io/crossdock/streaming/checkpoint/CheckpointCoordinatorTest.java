@@ -481,7 +481,7 @@ class CheckpointCoordinatorTest {
               tables,
               Runnable::run,
               history,
-              CheckpointSimulation.createLedger(lease));
+              new SimulatedHolders(tables, () -> true));
 
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
           && nowMillis < endMillis) {

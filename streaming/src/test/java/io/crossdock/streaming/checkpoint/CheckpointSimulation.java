@@ -1,5 +1,14 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metastore.stream.CheckpointUndo;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.metastore.stream.PendingUploads;
+import io.crossdock.metastore.stream.Replay;
+import io.crossdock.metastore.stream.SourceInput;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.metastore.stream.StreamOptions;
+import io.crossdock.protocol.stream.StagingMessages.UploadBatches;
+import io.crossdock.metastore.stream.UploadGuard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +21,6 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
-import io.crossdock.metastore.staging.BatchLedger;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
@@ -60,7 +68,8 @@ import java.util.stream.LongStream;
  * of faults: worker crashes, freezes, stalls and drains, task failures, full disks, failed and
  * ambiguous commits, duplicate reports, publishers that hang or fail, concurrent table writes,
  * outputs that pause, lag or fail alone, and failovers after which the old master keeps running for
- * a while.
+ * a while. A job with staged
+ * checkpoints also suffers outages of the blob store, and the loss of any number of workers' disks.
  */
 final class CheckpointSimulation {
   static final String JOB_ID = "job";
@@ -95,13 +104,37 @@ final class CheckpointSimulation {
   private int viewFailureCount;
   private int publicationFailureCount;
 
-  CheckpointSimulation(long seed) {
+  private final boolean stagesFiles;
+  private final SimulatedHolders holders = new SimulatedHolders(tables, this::isStoreAvailable);
+
+  /** By worker, that of its current epoch. */
+  private final Map<NodeAddress, SimulatedHolders.Stager> stagers = new HashMap<>();
+
+  private final Map<NodeAddress, Long> stagerEpochs = new HashMap<>();
+  private long outageEndMillis;
+  private boolean hasReplayed;
+
+  CheckpointSimulation(long seed, boolean stagesFiles) {
+    this.stagesFiles = stagesFiles;
     random = new Random(seed);
+  }
+
+  boolean hasReplayed() {
+    return hasReplayed;
   }
 
   void run() {
     store.update(CheckpointSimulation::createJob);
-    store.update(CheckpointSimulation::createKafkaSink);
+    if (stagesFiles) {
+      store.update(CheckpointSimulation::enableStaging);
+      // A replay then takes several checkpoints.
+      workers.setMaxRecordCount(3);
+      for (long time = 0; time < FAULT_PHASE_MILLIS; time += 5000 + random.nextInt(30_000)) {
+        schedule(time + random.nextInt(10_000), this::injectStoreOutage);
+      }
+    } else {
+      store.update(CheckpointSimulation::createKafkaSink);
+    }
     for (long time = 0; time < FAULT_PHASE_MILLIS; time += 200 + random.nextInt(8000)) {
       schedule(time, this::injectFault);
     }
@@ -128,8 +161,62 @@ final class CheckpointSimulation {
 
   private boolean isFullyCommitted() {
     long eventCount = getLogEndOffset() * SimulatedWorkers.PARTITION_COUNT;
-    return topic.getEventIds().size() == eventCount
+    return (stagesFiles || topic.getEventIds().size() == eventCount)
+        && store.readSnapshot().list(Replay.KEYSPACE).isEmpty()
+        && isStoreAvailable()
         && OUTPUT_IDS.stream().allMatch(id -> committedCounts.getOrDefault(id, 0) == eventCount);
+  }
+
+  private static void enableStaging(MetadataTransaction transaction) {
+    transaction.put(
+        StreamCatalog.SOURCES,
+        JOB_ID,
+        transaction.get(StreamCatalog.SOURCES, JOB_ID).orElseThrow().withOptions(Map.of(StreamOptions.CHECKPOINT_STORAGE, "workers")));
+  }
+
+  private boolean isStoreAvailable() {
+    return nowMillis >= outageEndMillis;
+  }
+
+  /** Some workers lose their disks at its end. */
+  private void injectStoreOutage() {
+    int durationMillis = random.nextInt(20_000);
+    outageEndMillis = Math.max(outageEndMillis, nowMillis + durationMillis);
+    int lossPercent = random.nextInt(150);
+    for (NodeAddress worker : addresses) {
+      if (random.nextInt(100) < lossPercent) {
+        schedule(
+            durationMillis - 1L,
+            () -> {
+              holders.eraseDisk(worker);
+              crashWorker(worker);
+            });
+      }
+    }
+  }
+
+  private void crashWorker(NodeAddress worker) {
+    workers.crashWorker(worker);
+    stagers.remove(worker);
+    stagerEpochs.remove(worker);
+    schedule(random.nextInt(300), () -> loseWorker(worker));
+  }
+
+  /** Commits {@code change} as a statement would. Returns false if it must be repeated. */
+  private boolean tryCommitStatement(Consumer<MetadataTransaction> change) {
+    MetadataTransaction transaction = new MetadataTransaction(store.readSnapshot());
+    change.accept(transaction);
+    Set<String> blockingIds;
+    try {
+      blockingIds = UploadGuard.findBlockingJobs(transaction);
+    } catch (QueryException _) {
+      return false;
+    }
+    if (blockingIds.isEmpty()) {
+      return !transaction.hasWrites() || store.commit(transaction);
+    }
+    store.update(hold -> hold.put(UploadGuard.HOLDS, JOB_ID, new UploadGuard.Marker()));
+    return false;
   }
 
   private static void createKafkaSink(MetadataTransaction transaction) {
@@ -182,10 +269,6 @@ final class CheckpointSimulation {
             null));
   }
 
-  static BatchLedger createLedger(JobLease lease) {
-    return new BatchLedger(lease, 0, (_, _) -> CompletableFuture.completedFuture(true));
-  }
-
   static StreamOutput createOutput(
       String id,
       StreamPlan plan,
@@ -224,9 +307,6 @@ final class CheckpointSimulation {
       case 9, 10 -> {
         String outputId = OUTPUT_IDS.get(random.nextInt(OUTPUT_IDS.size()));
         setStatus(outputId, StreamOutput.Status.PAUSED);
-        schedule(
-            random.nextInt(1 << random.nextInt(14)),
-            () -> setStatus(outputId, StreamOutput.Status.RUNNING));
       }
       case 11 -> viewLagEndMillis = nowMillis + random.nextInt(15_000);
       case 12 -> {
@@ -242,10 +322,7 @@ final class CheckpointSimulation {
                 runner -> runner.deliverEvent(new CheckpointCoordinator.WorkerDraining(worker)));
         schedule(random.nextInt(10_000), () -> drainingWorkers.remove(worker));
       }
-      case 0 -> {
-        workers.crashWorker(worker);
-        schedule(random.nextInt(300), () -> loseWorker(worker));
-      }
+      case 0 -> crashWorker(worker);
       case 1 -> {
         frozenUntilMillis.merge(worker, nowMillis + random.nextInt(15_000), Math::max);
         schedule(5000, () -> loseWorker(worker));
@@ -271,9 +348,9 @@ final class CheckpointSimulation {
     }
   }
 
-  /** The coordinators learn of the statement after a delay. */
+  /** The coordinators learn of the statement after a delay. A resume follows each pause. */
   private void setStatus(String outputId, StreamOutput.Status status) {
-    store.update(transaction ->
+    boolean isCommitted = tryCommitStatement(transaction ->
         transaction.put(
             StreamCatalog.OUTPUTS,
             outputId,
@@ -281,6 +358,11 @@ final class CheckpointSimulation {
                 .get(StreamCatalog.OUTPUTS, outputId)
                 .orElseThrow()
                 .withStatus(status, null)));
+    if (!isCommitted) {
+      schedule(2000, () -> setStatus(outputId, status));
+    } else if (status == StreamOutput.Status.PAUSED) {
+      schedule(random.nextInt(1 << random.nextInt(14)), () -> setStatus(outputId, StreamOutput.Status.RUNNING));
+    }
     schedule(
         random.nextInt(1000),
         () ->
@@ -298,11 +380,13 @@ final class CheckpointSimulation {
 
   /** A statement replaces one file of the sink's table by another with the same rows. */
   private void rewriteSinkFile() {
-    store.update(transaction -> {
+    Set<String> previousFiles = Set.copyOf(tables.listStoredFiles());
+    boolean isCommitted = tryCommitStatement(transaction -> {
       Relation table = Relations.getRelation(transaction, "public", "sink");
       String location = requireNonNull(table.metadataLocation());
       tables.listFiles(location).stream()
           .findFirst()
+          .filter(previousFiles::contains)
           .ifPresent(path -> {
             FileChanges changes =
                 new FileChanges(
@@ -316,6 +400,9 @@ final class CheckpointSimulation {
             Garbage.addFiles(transaction, List.of(path));
           });
     });
+    if (!isCommitted) {
+      tables.listStoredFiles().retainAll(previousFiles);
+    }
   }
 
   private void injectTableFault() {
@@ -366,25 +453,21 @@ final class CheckpointSimulation {
             .keySet()
             .forEach(key -> transaction.remove(Garbage.KEYSPACE, key)));
     verifiedIndex = store.readSnapshot().getIndex();
+    holders.dropBatches(id -> !PendingUploads.needsEpoch(snapshot, id.job()));
+    hasReplayed |= !snapshot.list(Replay.KEYSPACE).isEmpty();
     for (String outputId : OUTPUT_IDS) {
-      List<Long> expectedIds =
-          StreamCatalog.getOffsets(
-                  snapshot,
-                  snapshot.get(StreamCatalog.OUTPUTS, outputId).orElseThrow().getInput(JOB_ID))
-              .positions()
-              .entrySet()
-              .stream()
-              .flatMap(entry ->
-                  LongStream.range(0, entry.getValue().nextOffset())
-                      .mapToObj(
-                          offset -> offset * SimulatedWorkers.PARTITION_COUNT + entry.getKey()))
-              .sorted()
-              .toList();
-      assertThat(readEventIds(listDataFiles(snapshot, outputId)))
-          .as("the rows of %s", outputId)
-          .isEqualTo(expectedIds);
+      SourceInput input = snapshot.get(StreamCatalog.OUTPUTS, outputId).orElseThrow().getInput(JOB_ID);
+      List<Long> expectedIds = listEventIds(StreamCatalog.getOffsets(snapshot, input));
+      boolean isPending = snapshot.get(PendingUploads.KEYSPACE, JOB_ID).isPresent();
+      Replay.Position position =
+          snapshot.get(Replay.KEYSPACE, JOB_ID).map(replay -> replay.positions().get(outputId)).orElse(null);
+      verifyFiles(listDataFiles(snapshot, outputId), expectedIds, isPending || position != null);
+      List<Long> restoredIds = listEventIds(Replay.getStartOffsets(snapshot, JOB_ID, input));
+      if (position != null) {
+        verifyFiles(tables.listFiles(requireNonNull(position.metadataLocations().get(outputId))), restoredIds, false);
+      }
       if (outputId.equals("view")) {
-        assertThat(readEventIds(listSegments(snapshot))).as("the state").isEqualTo(expectedIds);
+        verifyFiles(listSegments(snapshot), restoredIds, isPending);
       }
       assertThat(expectedIds.size())
           .isGreaterThanOrEqualTo(committedCounts.getOrDefault(outputId, 0));
@@ -396,9 +479,32 @@ final class CheckpointSimulation {
         .forEach(output -> assertThat(output.error()).isNull());
   }
 
+  private static List<Long> listEventIds(SourceOffsets offsets) {
+    return offsets.positions().entrySet().stream()
+        .flatMap(entry ->
+            LongStream.range(0, entry.getValue().nextOffset())
+                .mapToObj(offset -> offset * SimulatedWorkers.PARTITION_COUNT + entry.getKey()))
+        .sorted()
+        .toList();
+  }
+
+  /** {@code canBeLost} is whether a replay can replace the files, which then need no upload. */
+  private void verifyFiles(Collection<String> paths, List<Long> expectedIds, boolean canBeLost) {
+    assertThat(canBeLost || holders.areUploaded(paths)).as("%s are uploaded", paths).isTrue();
+    if (!canBeLost || tables.listStoredFiles().containsAll(paths)) {
+      assertThat(readEventIds(paths)).as("the events in %s", paths).isEqualTo(expectedIds);
+    }
+  }
+
   private void verifyNoFileLeaked() {
     store.update(transaction -> {
       transaction.get(JobLease.KEYSPACE, JOB_ID).orElseThrow().advanceEpoch(transaction);
+      transaction
+          .get(PendingUploads.KEYSPACE, JOB_ID)
+          .ifPresent(pending ->
+              addresses.forEach(worker ->
+                  holders.uploadBatches(worker, new UploadBatches(new JobEpoch(JOB_ID, pending.epoch()), pending.ranges()))));
+      CheckpointUndo.retireAll(transaction, JOB_ID);
       StreamCatalog.listOutputs(transaction, JOB_ID)
           .forEach(output ->
               StreamCatalog.discardUncommittedFiles(
@@ -455,7 +561,7 @@ final class CheckpointSimulation {
               tables,
               Runnable::run,
               histories.computeIfAbsent(lease.masterName(), _ -> new JobHistory()),
-              createLedger(lease));
+              holders);
     }
 
     void deliverEvent(Event event) {
@@ -526,7 +632,9 @@ final class CheckpointSimulation {
     }
 
     private void deliverCommand(NodeAddress worker, StreamCommand command) {
-      if (!(command instanceof StreamCommand.PublishMessages publication)) {
+      if (stagesFiles) {
+        deliverStagingCommand(worker, command);
+      } else if (!(command instanceof StreamCommand.PublishMessages publication)) {
         workers.handleCommand(worker, command, this::receiveReport);
       } else if (drawFault(0.05)) {
         // The publisher hangs, and can continue after its timeout.
@@ -541,6 +649,58 @@ final class CheckpointSimulation {
       } else {
         topic.publishMessages(publication, this::receiveReport);
       }
+    }
+
+    private void deliverStagingCommand(NodeAddress worker, StreamCommand command) {
+      long epoch = command.job().epoch();
+      long currentEpoch = stagerEpochs.getOrDefault(worker, 0L);
+      if (command instanceof StreamCommand.StartDeployments start && epoch > currentEpoch) {
+        NodeAddress peer = addresses.get((addresses.indexOf(worker) + 1) % addresses.size());
+        stagerEpochs.put(worker, epoch);
+        SimulatedHolders.Stager stager =
+            holders
+            .new Stager(
+                command.job(),
+                start.deployments().getFirst().workerIndex(),
+                List.of(worker, peer),
+                progress -> deliverEvent(new CheckpointCoordinator.UploadProgressed(progress)));
+        stagers.put(worker, stager);
+        repeatUploads(worker, stager);
+      }
+      SimulatedHolders.Stager stager = stagerEpochs.getOrDefault(worker, 0L) == epoch ? stagers.get(worker) : null;
+      if (command instanceof StreamCommand.ReleaseBatches release && stager != null) {
+        stager.releaseBatches(release.count());
+      }
+      workers.handleCommand(
+          worker,
+          command,
+          report -> {
+            if (stager != null && report instanceof StreamReport.Acknowledgement acknowledgement) {
+              stager.stageFiles(listPaths(acknowledgement));
+            }
+            receiveReport(report);
+          });
+    }
+
+    private void repeatUploads(NodeAddress worker, SimulatedHolders.Stager stager) {
+      schedule(
+          random.nextInt(3000),
+          () -> {
+            if (stager.equals(stagers.get(worker))) {
+              stager.uploadBatches();
+              repeatUploads(worker, stager);
+            }
+          });
+    }
+
+    private static List<String> listPaths(StreamReport.Acknowledgement acknowledgement) {
+      List<String> paths = new ArrayList<>();
+      acknowledgement.appends().forEach(files -> files.dataFiles().forEach(file -> paths.add(file.path())));
+      if (acknowledgement instanceof StreamReport.KeyGroupCheckpointed keyed) {
+        keyed.changes().updatedFiles().forEach(file -> paths.add(file.segment().blobLocation()));
+        keyed.changes().dataChanges().addedFiles().forEach(file -> paths.add(file.path()));
+      }
+      return paths;
     }
 
     private void receiveReport(StreamReport report) {

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import ch.qos.logback.classic.Level;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,13 +24,26 @@ class CheckpointSimulationTest {
 
   @Test
   void commitsEachEventExactlyOnceUnderFaults() {
+    runSimulations(false, 2250);
+  }
+
+  @Test
+  void losesNoStagedCheckpointAndNeverGoesBack() {
+    assertThat(runSimulations(true, 500)).as("the runs with a replay").isPositive();
+  }
+
+  private static int runSimulations(boolean stagesFiles, long defaultSeedCount) {
+    int replayCount = 0;
     long firstSeed = Long.getLong("firstSeed", 0);
-    for (long seed = firstSeed; seed < firstSeed + Long.getLong("seedCount", 2250); seed++) {
+    for (long seed = firstSeed; seed < firstSeed + Long.getLong("seedCount", defaultSeedCount); seed++) {
+      CheckpointSimulation simulation = new CheckpointSimulation(seed, stagesFiles);
       try {
-        new CheckpointSimulation(seed).run();
+        simulation.run();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("the simulation failed with seed " + seed, e);
       }
+      replayCount += simulation.hasReplayed() ? 1 : 0;
     }
+    return replayCount;
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -175,8 +176,9 @@ final class SimulatedTables implements StreamTables {
   @Override
   public void prepareStaged(
       String bufferName,
+      String holderKey,
       Consumer<StreamTables> preparation,
-      Function<byte[], CompletableFuture<?>> stager) {
+      Predicate<byte[]> stager) {
     preparation.accept(this);
   }
 

@@ -72,6 +72,7 @@ final class SimulatedWorkers {
   private final Map<String, DeploymentId> deploymentsByCheckpoint = new HashMap<>();
   private long watermarkMicros = Long.MAX_VALUE;
   private long recordMillis = -1;
+  private long maxRecordCount = Integer.MAX_VALUE;
 
   SimulatedWorkers(SimulatedTables tables, LongSupplier logEndOffset) {
     this.tables = tables;
@@ -84,6 +85,11 @@ final class SimulatedWorkers {
 
   void setRecordMillis(long millis) {
     recordMillis = millis;
+  }
+
+  /** Limits the records of one partition in one checkpoint. */
+  void setMaxRecordCount(long count) {
+    maxRecordCount = count;
   }
 
   void crashWorker(NodeAddress worker) {
@@ -169,12 +175,12 @@ final class SimulatedWorkers {
           partition += tasks.deploy.workers().size()) {
         SourceOffsets.Position position =
             requireNonNull(tasks.offsets.get(spec.outputId())).positions().get(partition);
-        for (long offset = position == null ? 0 : position.nextOffset();
-            offset < logEndOffset.getAsLong();
-            offset++) {
+        long startOffset = position == null ? 0 : position.nextOffset();
+        long endOffset = Math.min(logEndOffset.getAsLong(), startOffset + maxRecordCount);
+        for (long offset = startOffset; offset < endOffset; offset++) {
           eventIds.add(offset * PARTITION_COUNT + partition);
         }
-        positions.put(partition, new SourceOffsets.Position(logEndOffset.getAsLong(), 0, 0));
+        positions.put(partition, new SourceOffsets.Position(endOffset, 0, 0));
       }
       SourceOffsets offsets = new SourceOffsets("topic", positions);
       tasks.offsets.put(spec.outputId(), offsets);

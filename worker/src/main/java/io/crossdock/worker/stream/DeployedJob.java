@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.worker.staging.BatchHolder;
+import io.crossdock.worker.staging.FileStager;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
@@ -39,13 +41,13 @@ final class DeployedJob {
   private final Map<Integer, LocalDeployment> deployments = new HashMap<>();
 
   /** {@code first} is any deployment of the epoch. */
-  DeployedJob(WorkerContext worker, StreamCommand.Deploy first, Connection master) {
+  DeployedJob(WorkerContext worker, BatchHolder holder, StreamCommand.Deploy first, Connection master) {
     this.worker = worker;
     this.master = master;
     epoch = first.id().job();
     packs = new CheckpointPacks(worker, first.packPrefix(), first.workerIndex());
     stager =
-        first.stagesFiles() ? new FileStager(worker, epoch, first.workerIndex(), master) : null;
+        first.stagesFiles() ? new FileStager(holder, epoch, first.workers(), first.workerIndex(), master) : null;
   }
 
   WorkerContext getWorker() {

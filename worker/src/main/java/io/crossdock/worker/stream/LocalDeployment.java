@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.worker.staging.FileStager;
 import com.google.common.base.Throwables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.channel.GateId;

@@ -1,5 +1,11 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.worker.staging.BatchHolder;
+import java.util.concurrent.CompletableFuture;
+import io.crossdock.worker.staging.FileStager;
+import java.io.IOException;
+import java.util.Optional;
+import io.crossdock.protocol.stream.StagingMessages.StageFiles;
 import com.google.common.collect.Sets;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
@@ -17,13 +23,15 @@ import java.util.Set;
  */
 public final class StreamWorker implements AutoCloseable {
   private final WorkerContext context;
+  private final BatchHolder holder;
   private final StateBudget budget;
   private final Map<String, DeployedJob> jobs = new HashMap<>();
   private final Map<String, Long> minimumEpochs = new HashMap<>();
   private final Set<Connection> watchedConnections = new HashSet<>();
 
   /** Registers the handler of stream commands with the transport. */
-  public StreamWorker(WorkerContext context) {
+  public StreamWorker(WorkerContext context, BatchHolder holder) {
+    this.holder = holder;
     this.context = context;
     budget = new StateBudget(context.memoryPool());
     context
@@ -31,6 +39,18 @@ public final class StreamWorker implements AutoCloseable {
         .registerHandler(
             StreamCommand.class,
             (command, origin) -> handleCommand(command, origin.getConnection()));
+    context
+        .transport()
+        .registerHandler(
+            StageFiles.class,
+            (request, origin) ->
+                BatchHolder.sendReply(
+                    origin,
+                    findStager(request.job())
+                        .map(stager -> stager.stageFiles(origin.getPayload()))
+                        .orElseGet(() ->
+                            CompletableFuture.failedFuture(
+                                new IOException("the epoch %s has ended".formatted(request.job()))))));
   }
 
   public synchronized boolean hasTasks() {
@@ -80,7 +100,7 @@ public final class StreamWorker implements AutoCloseable {
           stopJob(job.jobId());
         }
         jobs.computeIfAbsent(
-                job.jobId(), _ -> new DeployedJob(context, start.deployments().getFirst(), master))
+                job.jobId(), _ -> new DeployedJob(context, holder, start.deployments().getFirst(), master))
             .startDeployments(start.deployments(), budget);
         if (watchedConnections.add(master)) {
           master.getCloseFuture().thenRun(() -> removeMaster(master));
@@ -97,8 +117,16 @@ public final class StreamWorker implements AutoCloseable {
           deployed
               .findDeployment(compaction.deploymentNumber())
               .ifPresent(deployment -> deployment.startCompaction(compaction));
+      case StreamCommand.ReleaseBatches release ->
+          findStager(job).ifPresent(stager -> stager.releaseBatches(release.count()));
       default -> {}
     }
+  }
+
+  private synchronized Optional<FileStager> findStager(JobEpoch epoch) {
+    return Optional.ofNullable(jobs.get(epoch.jobId()))
+        .filter(job -> job.getEpoch().equals(epoch))
+        .map(DeployedJob::getStager);
   }
 
   private synchronized void removeMaster(Connection master) {

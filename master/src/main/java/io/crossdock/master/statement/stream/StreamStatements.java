@@ -1,5 +1,7 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metastore.stream.Replay;
+import io.crossdock.metastore.stream.UploadGuard;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -288,6 +290,8 @@ final class StreamStatements {
 
   private void removeJob(String jobId) {
     StreamCatalog.discardUncommittedPacks(transaction, jobId);
+    Replay.removeReplay(transaction, jobId);
+    UploadGuard.setGuarded(transaction, jobId, false);
     transaction.remove(StreamCatalog.PROGRESS, jobId);
     transaction.remove(JobLease.KEYSPACE, jobId);
   }

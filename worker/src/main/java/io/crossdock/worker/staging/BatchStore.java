@@ -1,7 +1,7 @@
-package io.crossdock.metastore.staging;
+package io.crossdock.worker.staging;
 
+import io.crossdock.protocol.stream.BatchId;
 import com.google.common.util.concurrent.Striped;
-import io.crossdock.metastore.garbage.BatchId;
 import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.LocalFiles;
 import java.io.EOFException;
@@ -23,17 +23,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The batches on one master's disk, one file each. Thread-safe; methods block. */
+/** The batches on one worker's disk, one file each. Thread-safe; methods block. */
 final class BatchStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchStore.class);
 
   /** Bounds the backlog of an outage of the blob store, and the time of a restart. */
   static final long DEFAULT_QUOTA_BYTES = 4L << 30;
 
-  /** About the heap of one file in the index and in the log. */
+  /** About the heap of one file in the index. */
   private static final int HEAP_BYTES_PER_FILE = 1024;
 
-  /** The batches use at most one part of the free disk, and leave these to the log. */
+  /** The batches use at most one part of the free disk, and leave the rest to other data. */
   private static final int RESERVED_PART_COUNT = 3;
 
   private record StoredFile(BatchId batchId, FileBatch.Entry entry) {}
@@ -41,7 +41,6 @@ final class BatchStore {
   private record Batch(List<FileBatch.Entry> entries, long sizeBytes) {}
 
   private final Path directory;
-  private final FileStore disk;
   private final long quotaBytes;
   private final long maxFileCount = Runtime.getRuntime().maxMemory() / 8 / HEAP_BYTES_PER_FILE;
   private final Map<BatchId, Batch> batches = new ConcurrentHashMap<>();
@@ -53,8 +52,9 @@ final class BatchStore {
   BatchStore(Path directory, long quotaBytes) throws IOException {
     this.directory = directory;
     this.quotaBytes = quotaBytes;
-    LocalFiles.createDurableDirectories(directory);
-    disk = Files.getFileStore(directory);
+    if (!Files.exists(directory)) {
+      return;
+    }
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
       for (Path path : paths) {
         try {
@@ -75,9 +75,12 @@ final class BatchStore {
 
   /** Returns when the batch is durable. Throws if it exceeds the quota. */
   void putBatch(BatchId id, byte[] batch) throws IOException {
+    if (!Files.exists(directory)) {
+      LocalFiles.createDurableDirectories(directory);
+    }
     long totalBytes = sizeBytes.get() + batch.length;
     if (totalBytes > quotaBytes
-        || totalBytes > disk.getUsableSpace() / RESERVED_PART_COUNT
+        || totalBytes > directory.toFile().getUsableSpace() / RESERVED_PART_COUNT
         || filesByLocation.size() >= maxFileCount) {
       throw new IOException(
           "the quota is full, with %d bytes in %d staged files"
@@ -175,7 +178,7 @@ final class BatchStore {
     }
     if (batches.containsKey(id)) {
       LOGGER.warn(
-          "The staged batch {} is damaged, and will be copied from another master",
+          "Deleting the damaged staged batch {}",
           id.format(),
           failure);
       deleteBatch(id);

@@ -1,2 +1,0 @@
-/** The files of checkpoints that the masters hold until they are in the blob store. */
-package io.crossdock.metastore.staging;

@@ -1,0 +1,2 @@
+/** The files of checkpoints that two workers hold until they are in the blob store. */
+package io.crossdock.worker.staging;
