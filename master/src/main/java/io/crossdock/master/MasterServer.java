@@ -1,7 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.protocol.stream.StagedFileClient;
-import io.crossdock.metastore.stream.UploadGuard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -44,12 +42,14 @@ import io.crossdock.metastore.garbage.GarbageCollector;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.LeaseManager;
+import io.crossdock.metastore.stream.UploadGuard;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
 import io.crossdock.protocol.placement.ShardReport;
+import io.crossdock.protocol.stream.StagedFileClient;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
@@ -180,7 +180,8 @@ public final class MasterServer implements AutoCloseable {
         .getStaging()
         .setHolders(
             new StagedFileClient(
-                transport, () -> workers.getLiveWorkers().stream().map(LiveWorker::address).toList()));
+                transport,
+                () -> workers.getLiveWorkers().stream().map(LiveWorker::address).toList()));
     admission.setMetadata(log::getLocalSnapshot);
     masters.setLocalGroupLoads(admission::getGroupLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);

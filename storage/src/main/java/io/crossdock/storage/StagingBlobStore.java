@@ -1,23 +1,24 @@
 package io.crossdock.storage;
 
-import java.util.HexFormat;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import com.google.common.base.Preconditions;
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Preconditions;
 import io.crossdock.storage.BlobReader.StreamConsumer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,7 +251,9 @@ public final class StagingBlobStore extends ForwardingBlobStore {
     StagingBuffer buffer = findBuffer(location);
     byte[] content = buffer == null ? null : buffer.findFile(location);
     content = content == null ? contents.getIfPresent(location) : content;
-    if (content != null || !isRecent(location) || unstagedLocations.getIfPresent(location) != null) {
+    if (content != null
+        || !isRecent(location)
+        || unstagedLocations.getIfPresent(location) != null) {
       return content;
     }
     try {

@@ -1,7 +1,5 @@
 package io.crossdock.streaming;
 
-import io.crossdock.metastore.stream.UploadGuard;
-import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
 import com.google.common.base.Ticker;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -13,16 +11,17 @@ import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.JobOwnership;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.UploadGuard;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.Lane;
-import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -132,7 +131,9 @@ public final class StreamManager implements StreamService {
         .transport()
         .registerHandler(
             UploadProgress.class,
-            (progress, _) -> manager.postEvent(progress.job(), new CheckpointCoordinator.UploadProgressed(progress)));
+            (progress, _) ->
+                manager.postEvent(
+                    progress.job(), new CheckpointCoordinator.UploadProgressed(progress)));
     // The clock must also see the steps that precede the first job.
     manager.clockTask.start(
         "stream-clock", CLOCK_INTERVAL, manager.new ClusterEnvironment()::getConfirmedMillis);
@@ -264,7 +265,9 @@ public final class StreamManager implements StreamService {
 
   private void handleLogChange(MetadataSnapshot snapshot) {
     long version =
-        Math.max(snapshot.getVersion(StreamCatalog.OUTPUTS.name(), null), snapshot.getVersion(UploadGuard.HOLDS.name(), null));
+        Math.max(
+            snapshot.getVersion(StreamCatalog.OUTPUTS.name(), null),
+            snapshot.getVersion(UploadGuard.HOLDS.name(), null));
     if (outputsVersion.getAndSet(version) != version) {
       eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.OutputsChanged()));
     }

@@ -1,7 +1,5 @@
 package io.crossdock.worker;
 
-import java.util.List;
-import java.util.stream.Stream;
 import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.plan.scan.PlacementMap;
@@ -16,9 +14,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Applies the masters' worker lists and placement maps to the segment store and the shard store.

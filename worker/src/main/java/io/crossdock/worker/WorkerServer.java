@@ -1,7 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.worker.staging.BatchHolder;
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ShardStore;
 import io.crossdock.exchange.SegmentId;
@@ -59,6 +57,7 @@ import io.crossdock.worker.derived.CopyReaders;
 import io.crossdock.worker.derived.DerivedDataService;
 import io.crossdock.worker.derived.EntryStore;
 import io.crossdock.worker.derived.LocalBuckets;
+import io.crossdock.worker.staging.BatchHolder;
 import io.crossdock.worker.stream.StreamWorker;
 import java.io.File;
 import java.io.IOException;
@@ -72,6 +71,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -185,15 +185,13 @@ public final class WorkerServer implements AutoCloseable {
     derivedData = new DerivedDataService(context, copyReaders);
     tasks = new TaskManager(context);
     peers = new PeerDirectory(info, store, shardStore, blobStore);
-    batchHolder = new BatchHolder(context, dataDirectory.getStagingDirectory(), peers::listReplicaPeers);
+    batchHolder =
+        new BatchHolder(context, dataDirectory.getStagingDirectory(), peers::listReplicaPeers);
     streams = new StreamWorker(context, batchHolder);
     masterLinks =
         new MasterLinks(
             master -> new MasterLink(transport, master, info, timer, this::removeMaster));
-    blobStore
-        .getStaging()
-        .setHolders(
-new StagedFileClient(transport, peers::listLiveWorkers));
+    blobStore.getStaging().setHolders(new StagedFileClient(transport, peers::listLiveWorkers));
     transport.registerHandler(MasterList.class, (list, _) -> masterLinks.applyList(list));
     // The warm-up precedes the first list of peers, and must compile the same code.
     store.chooseCompression(config.masters());
@@ -211,7 +209,8 @@ new StagedFileClient(transport, peers::listLiveWorkers));
   private void collectEndedEpochs() {
     List<Connection> masters = listMasters();
     if (!masters.isEmpty()) {
-      batchHolder.collectEndedEpochs(masters.get(ThreadLocalRandom.current().nextInt(masters.size())));
+      batchHolder.collectEndedEpochs(
+          masters.get(ThreadLocalRandom.current().nextInt(masters.size())));
     }
   }
 
@@ -260,7 +259,8 @@ new StagedFileClient(transport, peers::listLiveWorkers));
       server.scheduleRepeatedly(server::adaptShardStore, DISK_CACHE_ADAPTATION_INTERVAL);
     }
     server.scheduleRepeatedly(server::sendHeartbeats, Duration.ofMillis(HEARTBEAT_INTERVAL_MILLIS));
-    server.scheduleRepeatedly(server::collectEndedEpochs, Duration.ofSeconds(COLLECTION_INTERVAL_SECONDS));
+    server.scheduleRepeatedly(
+        server::collectEndedEpochs, Duration.ofSeconds(COLLECTION_INTERVAL_SECONDS));
     server.scheduleRepeatedly(
         server::collectEndedJobs, Duration.ofSeconds(COLLECTION_INTERVAL_SECONDS));
     LOG.info(
@@ -464,7 +464,10 @@ new StagedFileClient(transport, peers::listLiveWorkers));
     try {
       do {
         Thread.sleep(DRAIN_NOTICE_PERIOD);
-      } while ((tasks.getTaskCount() > 0 || streams.hasTasks() || batchHolder.hasBatches() || !peers.tryHandOffShards())
+      } while ((tasks.getTaskCount() > 0
+              || streams.hasTasks()
+              || batchHolder.hasBatches()
+              || !peers.tryHandOffShards())
           && deadlineNanos - System.nanoTime() > 0);
       context
           .segmentStore()

@@ -1,6 +1,5 @@
 package io.crossdock.faulttests.promises;
 
-import java.util.function.Function;
 import io.crossdock.faulttests.promises.Operation.Failure;
 import io.crossdock.faulttests.promises.Violation.Promise;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Runs the workload around a fault schedule, checks its history and prints the report. */

@@ -1,6 +1,5 @@
 package io.crossdock.faulttests.promises;
 
-import java.util.function.Function;
 import com.google.common.util.concurrent.Futures;
 import io.crossdock.bench.runtime.Tasks;
 import io.crossdock.bench.stream.EventTopic;
@@ -19,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -156,7 +156,8 @@ final class Workload implements AutoCloseable {
   }
 
   /** Creates the tables and streams, and starts the clients. No fault may precede its return. */
-  void startClients(Function<StreamOutput, String> createSqlFormatter) throws InterruptedException, TimeoutException {
+  void startClients(Function<StreamOutput, String> createSqlFormatter)
+      throws InterruptedException, TimeoutException {
     try (RecordingClient client = createClient()) {
       Stream.of(
               BatchStatements.SETUP_STATEMENTS.stream(),

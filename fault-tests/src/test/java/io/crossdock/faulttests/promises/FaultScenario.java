@@ -93,7 +93,9 @@ enum FaultScenario {
       faults.restartCluster(UPLOAD, true);
     }
 
-    /** The other outputs of the first source cannot be computed again, so its job stages nothing. */
+    /**
+     * The other outputs of the first source cannot be computed again, so its job stages nothing.
+     */
     @Override
     String formatCreateSql(StreamOutput output) {
       return output == StreamOutput.WINDOW_TOTALS

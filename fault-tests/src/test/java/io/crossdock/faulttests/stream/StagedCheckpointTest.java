@@ -1,13 +1,10 @@
 package io.crossdock.faulttests.stream;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -53,7 +50,8 @@ class StagedCheckpointTest {
     }
 
     void dropJob() throws Exception {
-      fixture.executeSql("DROP SOURCE %s CASCADE".formatted(name), "DROP TABLE %s_history".formatted(name));
+      fixture.executeSql(
+          "DROP SOURCE %s CASCADE".formatted(name), "DROP TABLE %s_history".formatted(name));
       TestCluster.waitUntil("the workers have deleted all batches", () -> !hasBatches());
     }
   }
@@ -93,7 +91,8 @@ class StagedCheckpointTest {
     cluster.destroyNode("worker-2");
     job.allowUploads();
     cluster.startNodes("worker-1", "worker-2");
-    fixture.assertRows("SELECT committed_offset FROM system.source_offsets WHERE topic = 'lost'", "3", "3");
+    fixture.assertRows(
+        "SELECT committed_offset FROM system.source_offsets WHERE topic = 'lost'", "3", "3");
 
     // The query waits for the replay.
     fixture.assertRows(job.stateQuery, "3|2|3|5");
@@ -105,9 +104,11 @@ class StagedCheckpointTest {
   }
 
   @Test
-  void statementsWaitForTheUploadsAndABackupReadsTheWorkers(@TempDir Path backupDirectory) throws Exception {
+  void statementsWaitForTheUploadsAndABackupReadsTheWorkers(@TempDir Path backupDirectory)
+      throws Exception {
     StagedJob job = new StagedJob("held");
-    fixture.executeSql("BACKUP TO '%s'".formatted(backupDirectory), "CREATE TABLE unrelated (v INTEGER)");
+    fixture.executeSql(
+        "BACKUP TO '%s'".formatted(backupDirectory), "CREATE TABLE unrelated (v INTEGER)");
     for (String sql :
         List.of(
             "TRUNCATE held_history",
@@ -123,9 +124,11 @@ class StagedCheckpointTest {
     fixture.assertRefused("ALTER SOURCE held SET (checkpoint_storage = 'peers')", "22023");
 
     try (TestCluster restored =
-        TestCluster.start("restored-staged", "--masters=1", "--workers=1", "--restore-from=" + backupDirectory)) {
+        TestCluster.start(
+            "restored-staged", "--masters=1", "--workers=1", "--restore-from=" + backupDirectory)) {
       TestCluster.waitUntil(
-          "the restored outputs have caught up", () -> restored.queryRows(job.stateQuery).equals(List.of("4|3|4|9")));
+          "the restored outputs have caught up",
+          () -> restored.queryRows(job.stateQuery).equals(List.of("4|3|4|9")));
     }
     fixture.executeSql("DROP MATERIALIZED VIEW reader");
     job.dropJob();

@@ -1,6 +1,7 @@
 package io.crossdock.master.session;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
@@ -215,7 +216,8 @@ final class MasterSession implements Session {
       return planning.get();
     } catch (QueryException e) {
       if (settings.isRepeatableRead()
-          || !ReplayWait.tryWaitForFiles(e, services.context().log(), requireNonNull(currentCancellation))) {
+          || !ReplayWait.tryWaitForFiles(
+              e, services.context().log(), requireNonNull(currentCancellation))) {
         throw e;
       }
       preparation.run();

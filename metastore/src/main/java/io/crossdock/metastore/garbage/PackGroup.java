@@ -1,7 +1,7 @@
 package io.crossdock.metastore.garbage;
 
-import io.crossdock.metastore.Garbage;
 import io.crossdock.metadata.Keyspace;
+import io.crossdock.metastore.Garbage;
 import java.util.List;
 
 /**

@@ -1,23 +1,25 @@
 package io.crossdock.metastore.stream;
 
-import java.util.ArrayList;
-import io.crossdock.metastore.Garbage;
-import java.util.HashMap;
-import java.util.HexFormat;
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.metadata.Keyspace;
-import java.util.List;
-import java.util.Map;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.rpc.RecordCodec;
+import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
-import java.util.SortedMap;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.rpc.RecordCodec;
 import io.crossdock.storage.StagingBlobStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a job needs to return to the time before one checkpoint, until the files of that checkpoint
  * and of all earlier ones are in the blob store.
@@ -59,7 +61,11 @@ public record CheckpointUndo(
     MetadataSnapshot snapshot = transaction.getSnapshot();
     CheckpointUndo undo =
         new CheckpointUndo(
-            new ArrayList<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>(directories), new ArrayList<>());
+            new ArrayList<>(),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new ArrayList<>(directories),
+            new ArrayList<>());
     for (Keyspace<?> keyspace : RESTORED_KEYSPACES) {
       for (String key : transaction.listWrittenKeys(keyspace)) {
         byte[] value = snapshot.get(keyspace, key).map(RecordCodec::encode).orElse(null);
@@ -106,8 +112,8 @@ public record CheckpointUndo(
   }
 
   /**
-   * Returns the job's state to its last uploaded checkpoint, and starts a {@link Replay}. The tables
-   * and the offsets stay.
+   * Returns the job's state to its last uploaded checkpoint, and starts a {@link Replay}. The
+   * tables and the offsets stay.
    */
   public static void rewindJob(MetadataTransaction transaction, String jobId) {
     Map<String, SourceOffsets> offsets = new HashMap<>();

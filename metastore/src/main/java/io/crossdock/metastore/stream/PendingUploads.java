@@ -1,11 +1,12 @@
 package io.crossdock.metastore.stream;
 
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.protocol.stream.BatchId;
 import io.crossdock.protocol.stream.JobEpoch;
-import io.crossdock.metastore.lease.JobLease;
-import io.crossdock.metadata.Keyspace;
 import java.util.List;
-import io.crossdock.metadata.MetadataView;
+
 /**
  * The batches that the committed checkpoints of a job need, and that are not known to be in the
  * blob store. It exists exactly while the job has a {@link CheckpointUndo}.

@@ -1,18 +1,20 @@
 package io.crossdock.metastore.stream;
 
-import io.crossdock.metastore.Garbage;
-import io.crossdock.metadata.Keyspace;
-import java.util.LinkedHashMap;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
-import java.util.Map;
+import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.plan.stream.SourceOffsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The outputs of a job that compute their lost checkpoints again. Their tables and offsets in the
  * catalog stay those of the last lost checkpoint, so nothing goes back. Their commits advance a
@@ -50,8 +52,8 @@ public record Replay(Map<String, Position> positions, List<String> directories) 
       offsets.forEach((key, value) -> transaction.put(StreamCatalog.OFFSETS, key, value));
       metadataLocations.forEach((tableId, location) ->
           StreamCatalog.readRelationById(transaction, tableId)
-              .ifPresent(
-                  table -> Relations.putRelation(transaction, table.withMetadataLocation(location))));
+              .ifPresent(table ->
+                  Relations.putRelation(transaction, table.withMetadataLocation(location))));
     }
 
     boolean includes(Position other) {
@@ -80,7 +82,10 @@ public record Replay(Map<String, Position> positions, List<String> directories) 
 
   /** Runs {@code checkpoint}, which writes the offsets and tables of the {@code outputs}. */
   public static void stageCheckpoint(
-      MetadataTransaction transaction, String jobId, List<StreamOutput> outputs, Runnable checkpoint) {
+      MetadataTransaction transaction,
+      String jobId,
+      List<StreamOutput> outputs,
+      Runnable checkpoint) {
     Replay replay = transaction.getSnapshot().get(KEYSPACE, jobId).orElse(null);
     if (replay == null) {
       checkpoint.run();

@@ -205,9 +205,9 @@ public final class StreamOptions {
 
   /**
    * Returns true if the files of checkpoints commit on two workers' disks, and are uploaded beside
-   * the next checkpoints. That keeps the blob store's latency and stalls out of the freshness. It is
-   * off by default, because it has not run on a large cluster, and most tests of streams have not
-   * run with it. Turn it on for a source on S3 that needs a freshness below 2 s. See
+   * the next checkpoints. That keeps the blob store's latency and stalls out of the freshness. It
+   * is off by default, because it has not run on a large cluster, and most tests of streams have
+   * not run with it. Turn it on for a source on S3 that needs a freshness below 2 s. See
    * journal/staged-checkpoints.md.
    */
   public static boolean stagesCheckpoints(SourceDefinition source) {

@@ -1,20 +1,21 @@
 package io.crossdock.metastore.stream;
 
-import java.util.Collections;
-import java.time.Duration;
-import java.util.HashSet;
+import com.google.common.collect.Sets;
 import io.crossdock.metadata.Keyspace;
-import java.util.List;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
-import java.util.Optional;
-import io.crossdock.vector.QueryException;
 import io.crossdock.metastore.catalog.Relations;
-import java.util.Set;
-import com.google.common.collect.Sets;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Keeps every other commit from building on a checkpoint that can still be computed again. A
  * transaction that changes an output of such a job, one of its tables or sources, or that adds a

@@ -1,10 +1,11 @@
 package io.crossdock.protocol.stream;
 
+import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import com.google.common.base.Preconditions;
+
 /**
  * Names a {@link io.crossdock.storage.FileBatch} of staged files.
  *

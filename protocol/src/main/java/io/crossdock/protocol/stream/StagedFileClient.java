@@ -1,23 +1,24 @@
 package io.crossdock.protocol.stream;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.Collection;
-import java.time.Duration;
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import io.crossdock.protocol.stream.StagingMessages.FileFound;
 import io.crossdock.protocol.stream.StagingMessages.FindFile;
-import com.google.common.hash.Hashing;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.Response;
+import io.crossdock.rpc.Transport;
+import io.crossdock.storage.StagingBlobStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import io.crossdock.rpc.Lane;
-import java.util.concurrent.LinkedBlockingQueue;
-import io.crossdock.rpc.NodeAddress;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.rpc.Response;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.Set;
-import com.google.common.base.Splitter;
-import io.crossdock.storage.StagingBlobStore;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
-import io.crossdock.rpc.Transport;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads staged files from the two workers that their locations name. It asks both at once, so one
  * that is frozen delays no read of a file that the other has. Thread-safe.

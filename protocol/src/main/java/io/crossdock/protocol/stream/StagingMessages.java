@@ -2,6 +2,7 @@ package io.crossdock.protocol.stream;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The messages about staged files, which are on two workers until they are in the blob store. A
  * worker numbers its batches, and uploads them in that order. See journal/staged-checkpoints.md.

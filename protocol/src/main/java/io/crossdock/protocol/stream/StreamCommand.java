@@ -1,6 +1,5 @@
 package io.crossdock.protocol.stream;
 
-import io.crossdock.protocol.stream.StagingMessages.StageFiles;
 import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.SourceDefinition;
@@ -9,6 +8,7 @@ import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.protocol.stream.StagingMessages.StageFiles;
 import io.crossdock.rpc.NodeAddress;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,6 @@ import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MasterSet;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.PeriodicTask;
-import io.crossdock.metadata.raft.Voters;
 import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.protocol.WorkerInfo;

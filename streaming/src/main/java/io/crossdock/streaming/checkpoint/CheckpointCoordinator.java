@@ -1,11 +1,11 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metadata.MetadataSnapshot;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
@@ -313,15 +313,19 @@ public final class CheckpointCoordinator {
       uploadRecovery = new UploadRecovery(staging, job.jobId(), snapshot);
     }
     UploadRecovery.Result result =
-        uploadRecovery.pollResult(environment.getLiveWorkers(), getNowMillis(), environment.getEpochMillis());
+        uploadRecovery.pollResult(
+            environment.getLiveWorkers(), getNowMillis(), environment.getEpochMillis());
     if (result == UploadRecovery.Result.WAITING) {
       if (uploadRecovery.isOverdue(getNowMillis())) {
-        history.setLastError("the job waits for the workers that hold its last checkpoints to upload them");
+        history.setLastError(
+            "the job waits for the workers that hold its last checkpoints to upload them");
       }
       return false;
     }
     if (result == UploadRecovery.Result.LOST) {
-      LOGGER.warn("Stream job {} computes its last checkpoints again, because no worker has their files", job);
+      LOGGER.warn(
+          "Stream job {} computes its last checkpoints again, because no worker has their files",
+          job);
     }
     checkpointLog.finishUploads(result == UploadRecovery.Result.LOST);
     return true;
@@ -333,7 +337,9 @@ public final class CheckpointCoordinator {
     }
     if (progressed.error() != null) {
       abortEpoch(
-          "worker %s cannot upload: %s".formatted(deployments.getWorkers().get(progressed.workerIndex()), progressed.error()));
+          "worker %s cannot upload: %s"
+              .formatted(
+                  deployments.getWorkers().get(progressed.workerIndex()), progressed.error()));
       return;
     }
     uploads.recordProgress(progressed);
@@ -408,7 +414,9 @@ public final class CheckpointCoordinator {
     } else if (schedule.triggerMillis() <= nowMillis) {
       triggerCheckpoint();
     } else {
-      deadlineMillis = Longs.min(schedule.getDeadlineMillis(), deployments.getStartMillis(), getRetirementMillis());
+      deadlineMillis =
+          Longs.min(
+              schedule.getDeadlineMillis(), deployments.getStartMillis(), getRetirementMillis());
     }
   }
 
@@ -704,7 +712,9 @@ public final class CheckpointCoordinator {
       } else if (!abortStalledRewrites(plan)) {
         deployments.startPublications(deployment, getNowMillis());
         StreamCommand compaction =
-            plan.compactions().planAfterCommit(checkpoint, compactionCount < plan.workers().size() && !isReplaying);
+            plan.compactions()
+                .planAfterCommit(
+                    checkpoint, compactionCount < plan.workers().size() && !isReplaying);
         if (compaction != null) {
           int workerIndex =
               Math.floorMod(

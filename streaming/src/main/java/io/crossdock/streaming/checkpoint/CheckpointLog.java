@@ -1,9 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.CheckpointUndo;
-import io.crossdock.metastore.stream.PendingUploads;
-import io.crossdock.metastore.stream.Replay;
-import io.crossdock.metastore.stream.UploadGuard;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -12,15 +8,19 @@ import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.CheckpointSummary;
+import io.crossdock.metastore.stream.CheckpointUndo;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;
 import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.PackPrefix;
+import io.crossdock.metastore.stream.PendingUploads;
+import io.crossdock.metastore.stream.Replay;
 import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.UploadGuard;
 import io.crossdock.metastore.transaction.CommitQueue;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.StreamReport;
@@ -78,7 +78,11 @@ final class CheckpointLog {
 
   /** {@code executor} prepares the commits of several tables concurrently. */
   CheckpointLog(
-      MetadataLog log, StreamTables tables, JobLease lease, Executor executor, StagedUploads uploads) {
+      MetadataLog log,
+      StreamTables tables,
+      JobLease lease,
+      Executor executor,
+      StagedUploads uploads) {
     this.uploads = uploads;
     this.log = log;
     commitQueue = new CommitQueue(log, lease.masterName(), COMMIT_TICKET_TIMEOUT, executor);
@@ -167,7 +171,9 @@ final class CheckpointLog {
           transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
           stagesFiles = shouldStageFiles(snapshot);
           UploadGuard.setGuarded(
-              transaction, lease.jobId(), stagesFiles || snapshot.get(Replay.KEYSPACE, lease.jobId()).isPresent());
+              transaction,
+              lease.jobId(),
+              stagesFiles || snapshot.get(Replay.KEYSPACE, lease.jobId()).isPresent());
           hasWorkerPacks = !stagesFiles && PackPolicy.needsWorkerPacks(snapshot);
           if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
             transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
@@ -266,7 +272,9 @@ final class CheckpointLog {
       Supplier<CheckpointSummary> summary) {
     boolean isPacked = !stagesFiles && (hasWorkerPacks || needsMetadataPack);
     List<StreamOutput> outputs =
-        deployments.stream().flatMap(deployment -> deployment.listCommittingOutputs().stream()).toList();
+        deployments.stream()
+            .flatMap(deployment -> deployment.listCommittingOutputs().stream())
+            .toList();
     long checkpointId = nextCheckpointId;
     List<PendingCheckpoint> checkpoints =
         deployments.stream().map(RunningDeployment::getCheckpoint).toList();
@@ -309,7 +317,8 @@ final class CheckpointLog {
           () -> {
             long swapStartNanos = System.nanoTime();
             if (isEarly) {
-              uploads.stageMetadata(tables, lease.jobId() + "-" + checkpointId + "-m" + packCount++, swap);
+              uploads.stageMetadata(
+                  tables, lease.jobId() + "-" + checkpointId + "-m" + packCount++, swap);
             } else if (isPacked) {
               tables.preparePacked(packPrefix + checkpointId + "/m" + packCount++, swap);
             } else {
@@ -344,7 +353,8 @@ final class CheckpointLog {
               summary.get()));
       changedTables.finishErasures(transaction, erasedTableIds);
       if (isEarly) {
-        CheckpointUndo.stageUndo(transaction, lease.jobId(), checkpointId, outputs, listDirectories(deployments));
+        CheckpointUndo.stageUndo(
+            transaction, lease.jobId(), checkpointId, outputs, listDirectories(deployments));
       }
       uploads.writeProgress(transaction, isEarly);
     });
@@ -376,9 +386,11 @@ final class CheckpointLog {
     List<String> directories = new ArrayList<>();
     for (RunningDeployment deployment : deployments) {
       for (StreamOutput output : deployment.listCommittingOutputs()) {
-        directories.addAll(output.spec().listCheckpointDirectories(deployment.getCheckpoint().getId()));
+        directories.addAll(
+            output.spec().listCheckpointDirectories(deployment.getCheckpoint().getId()));
       }
-      CheckpointTables.Compaction compaction = deployment.getPlan().compactions().getFinishedCompaction();
+      CheckpointTables.Compaction compaction =
+          deployment.getPlan().compactions().getFinishedCompaction();
       if (compaction != null) {
         directories.add(compaction.directory());
       }

@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.Replay;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -11,6 +10,7 @@ import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.Replay;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.CpuShare;

@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import java.util.function.Predicate;
 import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.ErrorRetraction;
@@ -46,9 +45,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

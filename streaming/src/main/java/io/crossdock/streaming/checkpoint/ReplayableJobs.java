@@ -1,19 +1,20 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.plan.stream.AggregationPlan;
 import com.google.common.collect.HashMultiset;
-import io.crossdock.plan.stream.KeyedFunction;
-import io.crossdock.plan.stream.KeyedInput;
-import java.util.List;
-import io.crossdock.metadata.MetadataSnapshot;
 import com.google.common.collect.Multiset;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.RelationIndex;
-import java.util.Set;
-import io.crossdock.plan.stream.StageHead;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.KeyedInput;
+import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
+import java.util.List;
+import java.util.Set;
+
 /**
  * Finds the jobs whose checkpoints can be computed again from Kafka. Their rows must depend only on
  * the offsets, and not on the clock, the watermark, a table, the boundaries of the checkpoints or
@@ -33,7 +34,8 @@ final class ReplayableJobs {
       // An input follows its name to another table.
       output
           .dependencies()
-          .forEach(input -> relations.findRelation(input).ifPresent(table -> tableIds.add(table.id())));
+          .forEach(
+              input -> relations.findRelation(input).ifPresent(table -> tableIds.add(table.id())));
       userCounts.addAll(tableIds);
     }
     return StreamCatalog.listOutputs(snapshot, jobId).stream()

@@ -1,34 +1,36 @@
 package io.crossdock.streaming.checkpoint;
 
-import java.util.ArrayDeque;
-import io.crossdock.protocol.stream.BatchId;
-import io.crossdock.metastore.stream.CheckpointUndo;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.ImmutableLongArray;
-import java.util.stream.IntStream;
-import io.crossdock.protocol.stream.JobEpoch;
-import java.util.List;
-import java.util.Map;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
-import io.crossdock.rpc.NodeAddress;
-import org.jspecify.annotations.Nullable;
+import io.crossdock.metastore.stream.CheckpointUndo;
 import io.crossdock.metastore.stream.PendingUploads;
 import io.crossdock.metastore.stream.Replay;
-import io.crossdock.plan.stream.SourceOffsets;
-import java.util.stream.Stream;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.UploadGuard;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.protocol.stream.BatchId;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-import io.crossdock.metastore.stream.UploadGuard;
-import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The uploads of one epoch. A commit is <i>early</i> if it does not wait for them, and then has a
  * {@link CheckpointUndo} until they have finished. Any other commit follows all uploads. Times are
@@ -53,7 +55,8 @@ final class StagedUploads {
   private static final int MAX_EARLY_COMMIT_COUNT = 2000;
 
   /** {@code batchCounts} are by worker index. */
-  private record EarlyCommit(long checkpointId, ImmutableLongArray batchCounts, long commitMillis) {}
+  private record EarlyCommit(
+      long checkpointId, ImmutableLongArray batchCounts, long commitMillis) {}
 
   private final JobEpoch job;
   private final CheckpointCoordinator.Environment environment;
@@ -75,7 +78,8 @@ final class StagedUploads {
   /** Null if a hold has been placed since it was computed. */
   private @Nullable Boolean isReplayable;
 
-  StagedUploads(JobEpoch job, CheckpointCoordinator.Environment environment, StagingEnvironment staging) {
+  StagedUploads(
+      JobEpoch job, CheckpointCoordinator.Environment environment, StagingEnvironment staging) {
     this.job = job;
     this.environment = environment;
     this.staging = staging;
@@ -115,7 +119,8 @@ final class StagedUploads {
     if (holderKeys.isEmpty()
         || isHeld(snapshot)
         || snapshot.get(Replay.KEYSPACE, job.jobId()).isPresent()
-        || earlyCommits.stream().filter(commit -> !isUploaded(commit)).count() >= MAX_EARLY_COMMIT_COUNT
+        || earlyCommits.stream().filter(commit -> !isUploaded(commit)).count()
+            >= MAX_EARLY_COMMIT_COUNT
         || earlyCommits.stream()
             .anyMatch(commit ->
                 environment.getMonotonicMillis() - commit.commitMillis() > MAX_AGE.toMillis()
@@ -129,13 +134,16 @@ final class StagedUploads {
         && deployments.stream()
                 .flatMap(deployment -> deployment.getCheckpoint().getKeyGroups().stream())
                 .map(StreamReport.KeyGroupCheckpointed::changes)
-                .mapToInt(changes -> changes.updatedFiles().size() + changes.removedFileNames().size())
+                .mapToInt(
+                    changes -> changes.updatedFiles().size() + changes.removedFileNames().size())
                 .sum()
             <= MAX_STATE_CHANGE_COUNT
         && deployments.stream().allMatch(deployment -> canUndo(snapshot, deployment));
   }
 
-  /** Returns false if a hold has followed {@link #canCommitEarly}, and conflicts with a later one. */
+  /**
+   * Returns false if a hold has followed {@link #canCommitEarly}, and conflicts with a later one.
+   */
   boolean verifyNoHold(MetadataTransaction transaction) {
     var _ = transaction.get(UploadGuard.HOLDS, job.jobId());
     return getHoldVersion(transaction.getSnapshot()) == holdVersion;
@@ -146,7 +154,8 @@ final class StagedUploads {
     int index =
         Collections.min(
             holderKeys.keySet(),
-            Comparator.comparingLong(candidate -> stagedCounts[candidate] - uploadedCounts[candidate]));
+            Comparator.comparingLong(
+                candidate -> stagedCounts[candidate] - uploadedCounts[candidate]));
     tables.prepareStaged(
         bufferName,
         requireNonNull(holderKeys.get(index)),
@@ -166,17 +175,21 @@ final class StagedUploads {
   void writeProgress(MetadataTransaction transaction, boolean isEarly) {
     earlyCommits.stream()
         .takeWhile(this::isUploaded)
-        .forEach(commit -> CheckpointUndo.retireUndo(transaction, job.jobId(), commit.checkpointId()));
+        .forEach(
+            commit -> CheckpointUndo.retireUndo(transaction, job.jobId(), commit.checkpointId()));
     if (isEarly || !earlyCommits.stream().allMatch(this::isUploaded)) {
       ImmutableLongArray endNumbers =
-          isEarly ? ImmutableLongArray.copyOf(requiredCounts) : earlyCommits.getLast().batchCounts();
+          isEarly
+              ? ImmutableLongArray.copyOf(requiredCounts)
+              : earlyCommits.getLast().batchCounts();
       transaction.put(
           PendingUploads.KEYSPACE,
           job.jobId(),
           new PendingUploads(
               job.epoch(),
               IntStream.range(0, workers.size())
-                  .mapToObj(index -> new BatchId.Range(uploadedCounts[index], endNumbers.get(index)))
+                  .mapToObj(
+                      index -> new BatchId.Range(uploadedCounts[index], endNumbers.get(index)))
                   .toList()));
     } else if (!earlyCommits.isEmpty()) {
       transaction.remove(PendingUploads.KEYSPACE, job.jobId());
@@ -188,12 +201,14 @@ final class StagedUploads {
     lastWriteMillis = environment.getMonotonicMillis();
     earlyCommits.removeIf(this::isUploaded);
     if (earlyId != null) {
-      earlyCommits.add(new EarlyCommit(earlyId, ImmutableLongArray.copyOf(requiredCounts), lastWriteMillis));
+      earlyCommits.add(
+          new EarlyCommit(earlyId, ImmutableLongArray.copyOf(requiredCounts), lastWriteMillis));
     }
     for (int index = 0; index < workers.size(); index++) {
       if (releasedCounts[index] < uploadedCounts[index]) {
         releasedCounts[index] = uploadedCounts[index];
-        environment.sendCommand(workers.get(index), new StreamCommand.ReleaseBatches(job, releasedCounts[index]));
+        environment.sendCommand(
+            workers.get(index), new StreamCommand.ReleaseBatches(job, releasedCounts[index]));
       }
     }
   }
@@ -257,6 +272,7 @@ final class StagedUploads {
     long minMillis = environment.getEpochMillis() - MAX_AGE.toMillis();
     return offsets.topicId() != null
         && !offsets.hasZeroTopicId()
-        && offsets.positions().values().stream().allMatch(position -> position.timeMillis() >= minMillis);
+        && offsets.positions().values().stream()
+            .allMatch(position -> position.timeMillis() >= minMillis);
   }
 }

@@ -1,15 +1,16 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.BatchId;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.crossdock.protocol.stream.JobEpoch;
-import java.util.List;
-import io.crossdock.rpc.NodeAddress;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.protocol.stream.BatchId;
+import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StagingMessages.StageFiles;
 import io.crossdock.protocol.stream.StagingMessages.UploadBatches;
 import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
+import io.crossdock.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** What a job with staged checkpoints needs from the workers and from Kafka. No method blocks. */
 public interface StagingEnvironment {
   /** See {@link StageFiles}. The future has a timeout of seconds. */

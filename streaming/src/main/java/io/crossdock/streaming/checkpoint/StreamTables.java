@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import java.util.function.Predicate;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
@@ -15,9 +14,8 @@ import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
 import io.crossdock.vector.QueryException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The table operations of a coordinator. Thread-safe. They block, and make nothing visible. */
@@ -62,7 +60,10 @@ public interface StreamTables {
    * them as a batch, and returns false if they must be written to the store instead.
    */
   void prepareStaged(
-      String bufferName, String holderKey, Consumer<StreamTables> preparation, Predicate<byte[]> stager);
+      String bufferName,
+      String holderKey,
+      Consumer<StreamTables> preparation,
+      Predicate<byte[]> stager);
 
   /**
    * Returns the location of a version without rows, whose snapshots still have the removed files.

@@ -1,24 +1,25 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.CheckpointUndo;
 import io.crossdock.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.crossdock.plan.SourceDefinition;
+import io.crossdock.metastore.stream.CheckpointUndo;
+import io.crossdock.metastore.stream.PendingUploads;
 import io.crossdock.metastore.stream.StreamJobs;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.protocol.stream.BatchId;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.concurrent.Future;
-import java.util.HashMap;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StagingMessages.UploadBatches;
+import io.crossdock.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.crossdock.rpc.NodeAddress;
-import io.crossdock.metastore.stream.PendingUploads;
+import java.util.Objects;
 import java.util.Set;
-import io.crossdock.protocol.stream.StagingMessages.UploadBatches;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Has the workers upload the batches that the checkpoints of an earlier epoch need, or finds that
  * one is lost. Not thread-safe.
@@ -84,7 +85,9 @@ final class UploadRecovery {
               && nowMillis - request.startMillis() >= RETRY_DELAY_MILLIS)) {
         request =
             new Request(
-                environment.uploadBatches(worker, message).thenAccept(ids -> ids.forEach(missingIds::remove)),
+                environment
+                    .uploadBatches(worker, message)
+                    .thenAccept(ids -> ids.forEach(missingIds::remove)),
                 nowMillis);
         requests.put(worker, request);
       }
@@ -99,8 +102,10 @@ final class UploadRecovery {
     }
     startMillis = Objects.requireNonNullElse(startMillis, nowMillis);
     Duration age = REPLAY_DURATION.plusMillis(epochMillis - oldestEventMillis);
-    boolean canReplay = sources.stream().allMatch(source -> environment.retainsRecords(source, age));
-    Duration timeout = !canReplay ? LAST_COPY_TIMEOUT : hasAllReplies ? HOLDER_TIMEOUT : UPLOAD_TIMEOUT;
+    boolean canReplay =
+        sources.stream().allMatch(source -> environment.retainsRecords(source, age));
+    Duration timeout =
+        !canReplay ? LAST_COPY_TIMEOUT : hasAllReplies ? HOLDER_TIMEOUT : UPLOAD_TIMEOUT;
     return nowMillis - startMillis >= timeout.toMillis() ? Result.LOST : Result.WAITING;
   }
 }

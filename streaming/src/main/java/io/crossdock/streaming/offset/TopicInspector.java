@@ -1,9 +1,5 @@
 package io.crossdock.streaming.offset;
 
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
-import org.apache.kafka.common.config.TopicConfig;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -37,8 +33,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -54,6 +52,8 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -122,18 +122,24 @@ public final class TopicInspector {
 
   /** Returns how long the topic keeps every record; zero if that is unknown. */
   public Duration readRetention(SourceDefinition source, Duration timeout) {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, KafkaSettings.getTopic(source));
+    ConfigResource topic =
+        new ConfigResource(ConfigResource.Type.TOPIC, KafkaSettings.getTopic(source));
     Admin client = clients.acquireClient(source);
     try {
       Config config =
           requireNonNull(
               client
-                  .describeConfigs(List.of(topic), new DescribeConfigsOptions().timeoutMs((int) timeout.toMillis()))
+                  .describeConfigs(
+                      List.of(topic),
+                      new DescribeConfigsOptions().timeoutMs((int) timeout.toMillis()))
                   .all()
                   .get()
                   .get(topic));
       long millis = Long.parseLong(config.get(TopicConfig.RETENTION_MS_CONFIG).value());
-      return config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)
+      return config
+                  .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+                  .value()
+                  .contains(TopicConfig.CLEANUP_POLICY_COMPACT)
               || Long.parseLong(config.get(TopicConfig.RETENTION_BYTES_CONFIG).value()) >= 0
           ? Duration.ZERO
           : Duration.ofMillis(millis < 0 ? Long.MAX_VALUE : millis);

@@ -1,14 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metastore.stream.CheckpointUndo;
-import io.crossdock.protocol.stream.JobEpoch;
-import io.crossdock.metastore.stream.PendingUploads;
-import io.crossdock.metastore.stream.Replay;
-import io.crossdock.metastore.stream.SourceInput;
-import io.crossdock.plan.stream.SourceOffsets;
-import io.crossdock.metastore.stream.StreamOptions;
-import io.crossdock.protocol.stream.StagingMessages.UploadBatches;
-import io.crossdock.metastore.stream.UploadGuard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,11 +12,17 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.CheckpointUndo;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
+import io.crossdock.metastore.stream.PendingUploads;
+import io.crossdock.metastore.stream.Replay;
+import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.UploadGuard;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
@@ -33,10 +30,13 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StagingMessages.UploadBatches;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
@@ -68,8 +68,8 @@ import java.util.stream.LongStream;
  * of faults: worker crashes, freezes, stalls and drains, task failures, full disks, failed and
  * ambiguous commits, duplicate reports, publishers that hang or fail, concurrent table writes,
  * outputs that pause, lag or fail alone, and failovers after which the old master keeps running for
- * a while. A job with staged
- * checkpoints also suffers outages of the blob store, and the loss of any number of workers' disks.
+ * a while. A job with staged checkpoints also suffers outages of the blob store, and the loss of
+ * any number of workers' disks.
  */
 final class CheckpointSimulation {
   static final String JOB_ID = "job";
@@ -171,7 +171,10 @@ final class CheckpointSimulation {
     transaction.put(
         StreamCatalog.SOURCES,
         JOB_ID,
-        transaction.get(StreamCatalog.SOURCES, JOB_ID).orElseThrow().withOptions(Map.of(StreamOptions.CHECKPOINT_STORAGE, "workers")));
+        transaction
+            .get(StreamCatalog.SOURCES, JOB_ID)
+            .orElseThrow()
+            .withOptions(Map.of(StreamOptions.CHECKPOINT_STORAGE, "workers")));
   }
 
   private boolean isStoreAvailable() {
@@ -350,18 +353,21 @@ final class CheckpointSimulation {
 
   /** The coordinators learn of the statement after a delay. A resume follows each pause. */
   private void setStatus(String outputId, StreamOutput.Status status) {
-    boolean isCommitted = tryCommitStatement(transaction ->
-        transaction.put(
-            StreamCatalog.OUTPUTS,
-            outputId,
-            transaction
-                .get(StreamCatalog.OUTPUTS, outputId)
-                .orElseThrow()
-                .withStatus(status, null)));
+    boolean isCommitted =
+        tryCommitStatement(transaction ->
+            transaction.put(
+                StreamCatalog.OUTPUTS,
+                outputId,
+                transaction
+                    .get(StreamCatalog.OUTPUTS, outputId)
+                    .orElseThrow()
+                    .withStatus(status, null)));
     if (!isCommitted) {
       schedule(2000, () -> setStatus(outputId, status));
     } else if (status == StreamOutput.Status.PAUSED) {
-      schedule(random.nextInt(1 << random.nextInt(14)), () -> setStatus(outputId, StreamOutput.Status.RUNNING));
+      schedule(
+          random.nextInt(1 << random.nextInt(14)),
+          () -> setStatus(outputId, StreamOutput.Status.RUNNING));
     }
     schedule(
         random.nextInt(1000),
@@ -381,25 +387,27 @@ final class CheckpointSimulation {
   /** A statement replaces one file of the sink's table by another with the same rows. */
   private void rewriteSinkFile() {
     Set<String> previousFiles = Set.copyOf(tables.listStoredFiles());
-    boolean isCommitted = tryCommitStatement(transaction -> {
-      Relation table = Relations.getRelation(transaction, "public", "sink");
-      String location = requireNonNull(table.metadataLocation());
-      tables.listFiles(location).stream()
-          .findFirst()
-          .filter(previousFiles::contains)
-          .ifPresent(path -> {
-            FileChanges changes =
-                new FileChanges(
-                    List.of(tables.writeFile("statement", requireNonNull(tables.readFile(path)))),
-                    List.of(path),
-                    List.of());
-            Relations.putRelation(
-                transaction,
-                table.withMetadataLocation(
-                    tables.prepareSnapshot(location, changes).metadataLocation()));
-            Garbage.addFiles(transaction, List.of(path));
-          });
-    });
+    boolean isCommitted =
+        tryCommitStatement(transaction -> {
+          Relation table = Relations.getRelation(transaction, "public", "sink");
+          String location = requireNonNull(table.metadataLocation());
+          tables.listFiles(location).stream()
+              .findFirst()
+              .filter(previousFiles::contains)
+              .ifPresent(path -> {
+                FileChanges changes =
+                    new FileChanges(
+                        List.of(
+                            tables.writeFile("statement", requireNonNull(tables.readFile(path)))),
+                        List.of(path),
+                        List.of());
+                Relations.putRelation(
+                    transaction,
+                    table.withMetadataLocation(
+                        tables.prepareSnapshot(location, changes).metadataLocation()));
+                Garbage.addFiles(transaction, List.of(path));
+              });
+        });
     if (!isCommitted) {
       tables.listStoredFiles().retainAll(previousFiles);
     }
@@ -456,15 +464,22 @@ final class CheckpointSimulation {
     holders.dropBatches(id -> !PendingUploads.needsEpoch(snapshot, id.job()));
     hasReplayed |= !snapshot.list(Replay.KEYSPACE).isEmpty();
     for (String outputId : OUTPUT_IDS) {
-      SourceInput input = snapshot.get(StreamCatalog.OUTPUTS, outputId).orElseThrow().getInput(JOB_ID);
+      SourceInput input =
+          snapshot.get(StreamCatalog.OUTPUTS, outputId).orElseThrow().getInput(JOB_ID);
       List<Long> expectedIds = listEventIds(StreamCatalog.getOffsets(snapshot, input));
       boolean isPending = snapshot.get(PendingUploads.KEYSPACE, JOB_ID).isPresent();
       Replay.Position position =
-          snapshot.get(Replay.KEYSPACE, JOB_ID).map(replay -> replay.positions().get(outputId)).orElse(null);
+          snapshot
+              .get(Replay.KEYSPACE, JOB_ID)
+              .map(replay -> replay.positions().get(outputId))
+              .orElse(null);
       verifyFiles(listDataFiles(snapshot, outputId), expectedIds, isPending || position != null);
       List<Long> restoredIds = listEventIds(Replay.getStartOffsets(snapshot, JOB_ID, input));
       if (position != null) {
-        verifyFiles(tables.listFiles(requireNonNull(position.metadataLocations().get(outputId))), restoredIds, false);
+        verifyFiles(
+            tables.listFiles(requireNonNull(position.metadataLocations().get(outputId))),
+            restoredIds,
+            false);
       }
       if (outputId.equals("view")) {
         verifyFiles(listSegments(snapshot), restoredIds, isPending);
@@ -503,7 +518,9 @@ final class CheckpointSimulation {
           .get(PendingUploads.KEYSPACE, JOB_ID)
           .ifPresent(pending ->
               addresses.forEach(worker ->
-                  holders.uploadBatches(worker, new UploadBatches(new JobEpoch(JOB_ID, pending.epoch()), pending.ranges()))));
+                  holders.uploadBatches(
+                      worker,
+                      new UploadBatches(new JobEpoch(JOB_ID, pending.epoch()), pending.ranges()))));
       CheckpointUndo.retireAll(transaction, JOB_ID);
       StreamCatalog.listOutputs(transaction, JOB_ID)
           .forEach(output ->
@@ -667,7 +684,8 @@ final class CheckpointSimulation {
         stagers.put(worker, stager);
         repeatUploads(worker, stager);
       }
-      SimulatedHolders.Stager stager = stagerEpochs.getOrDefault(worker, 0L) == epoch ? stagers.get(worker) : null;
+      SimulatedHolders.Stager stager =
+          stagerEpochs.getOrDefault(worker, 0L) == epoch ? stagers.get(worker) : null;
       if (command instanceof StreamCommand.ReleaseBatches release && stager != null) {
         stager.releaseBatches(release.count());
       }
@@ -695,7 +713,9 @@ final class CheckpointSimulation {
 
     private static List<String> listPaths(StreamReport.Acknowledgement acknowledgement) {
       List<String> paths = new ArrayList<>();
-      acknowledgement.appends().forEach(files -> files.dataFiles().forEach(file -> paths.add(file.path())));
+      acknowledgement
+          .appends()
+          .forEach(files -> files.dataFiles().forEach(file -> paths.add(file.path())));
       if (acknowledgement instanceof StreamReport.KeyGroupCheckpointed keyed) {
         keyed.changes().updatedFiles().forEach(file -> paths.add(file.segment().blobLocation()));
         keyed.changes().dataChanges().addedFiles().forEach(file -> paths.add(file.path()));

@@ -1,6 +1,7 @@
 package io.crossdock.streaming.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import ch.qos.logback.classic.Level;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,7 +36,9 @@ class CheckpointSimulationTest {
   private static int runSimulations(boolean stagesFiles, long defaultSeedCount) {
     int replayCount = 0;
     long firstSeed = Long.getLong("firstSeed", 0);
-    for (long seed = firstSeed; seed < firstSeed + Long.getLong("seedCount", defaultSeedCount); seed++) {
+    for (long seed = firstSeed;
+        seed < firstSeed + Long.getLong("seedCount", defaultSeedCount);
+        seed++) {
       CheckpointSimulation simulation = new CheckpointSimulation(seed, stagesFiles);
       try {
         simulation.run();

@@ -1,24 +1,26 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.BatchId;
-import java.util.function.BooleanSupplier;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import io.crossdock.protocol.stream.JobEpoch;
-import java.util.List;
-import java.util.Map;
-import io.crossdock.rpc.NodeAddress;
-import java.util.function.Predicate;
-import java.util.Set;
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.protocol.stream.BatchId;
+import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StagingMessages.UploadBatches;
 import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
-import static java.util.Objects.requireNonNull;
+import io.crossdock.rpc.NodeAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
 /**
  * A model of the staged batches. The files of a batch exist until the last of its holders drops it
  * before its upload.
@@ -37,7 +39,8 @@ final class SimulatedHolders implements StagingEnvironment {
     private long stagedCount;
     private long uploadedCount;
 
-    Stager(JobEpoch job, int workerIndex, List<NodeAddress> holders, Consumer<UploadProgress> master) {
+    Stager(
+        JobEpoch job, int workerIndex, List<NodeAddress> holders, Consumer<UploadProgress> master) {
       this.job = job;
       this.workerIndex = workerIndex;
       this.holders = holders;
@@ -45,24 +48,28 @@ final class SimulatedHolders implements StagingEnvironment {
     }
 
     void stageFiles(List<String> paths) {
-      batches.put(new BatchId(job, workerIndex, stagedCount++), new Batch(paths, new HashSet<>(holders)));
+      batches.put(
+          new BatchId(job, workerIndex, stagedCount++), new Batch(paths, new HashSet<>(holders)));
       unuploadedPaths.addAll(paths);
       sendProgress();
     }
 
     void uploadBatches() {
-      while (uploadedCount < stagedCount && tryUpload(new BatchId(job, workerIndex, uploadedCount), holders.getFirst())) {
+      while (uploadedCount < stagedCount
+          && tryUpload(new BatchId(job, workerIndex, uploadedCount), holders.getFirst())) {
         uploadedCount++;
       }
       sendProgress();
     }
 
     void releaseBatches(long count) {
-      dropBatches(id -> id.job().equals(job) && id.workerIndex() == workerIndex && id.number() < count);
+      dropBatches(
+          id -> id.job().equals(job) && id.workerIndex() == workerIndex && id.number() < count);
     }
 
     private void sendProgress() {
-      master.accept(new UploadProgress(job, workerIndex, "holders", stagedCount, uploadedCount, null));
+      master.accept(
+          new UploadProgress(job, workerIndex, "holders", stagedCount, uploadedCount, null));
     }
   }
 
@@ -94,7 +101,8 @@ final class SimulatedHolders implements StagingEnvironment {
   }
 
   @Override
-  public CompletableFuture<UploadProgress> stageFiles(NodeAddress worker, JobEpoch job, byte[] batch) {
+  public CompletableFuture<UploadProgress> stageFiles(
+      NodeAddress worker, JobEpoch job, byte[] batch) {
     throw new UnsupportedOperationException("simulated tables have no metadata files");
   }
 
@@ -102,7 +110,9 @@ final class SimulatedHolders implements StagingEnvironment {
   public CompletableFuture<List<BatchId>> uploadBatches(NodeAddress worker, UploadBatches request) {
     return isStoreAvailable.getAsBoolean()
         ? CompletableFuture.completedFuture(
-            BatchId.listIds(request.job(), request.ranges()).stream().filter(id -> tryUpload(id, worker)).toList())
+            BatchId.listIds(request.job(), request.ranges()).stream()
+                .filter(id -> tryUpload(id, worker))
+                .toList())
         : CompletableFuture.failedFuture(new IOException("injected"));
   }
 

@@ -1,18 +1,19 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.BatchId;
-import io.crossdock.metastore.stream.CheckpointUndo;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.metadata.InMemoryMetadataLog;
-import java.util.List;
-import java.util.Map;
-import io.crossdock.rpc.NodeAddress;
+import io.crossdock.metastore.stream.CheckpointUndo;
 import io.crossdock.metastore.stream.PendingUploads;
-import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.protocol.stream.BatchId;
+import io.crossdock.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** One batch of the job is on no live worker. */
 class UploadRecoveryTest {
@@ -20,16 +21,20 @@ class UploadRecoveryTest {
   private static final List<NodeAddress> WORKERS = List.of(new NodeAddress("worker", 0));
 
   private final InMemoryMetadataLog log = new InMemoryMetadataLog();
-  private final SimulatedHolders holders = new SimulatedHolders(new SimulatedTables(() -> {}), () -> true);
+  private final SimulatedHolders holders =
+      new SimulatedHolders(new SimulatedTables(() -> {}), () -> true);
 
   @Test
   void replaysOnlyAfterAWorkerHasBeenAliveForSomeSeconds() {
     UploadRecovery recovery = startRecovery();
     long hourMillis = Duration.ofHours(1).toMillis();
     assertThat(recovery.pollResult(List.of(), 0, 0)).isEqualTo(UploadRecovery.Result.WAITING);
-    assertThat(recovery.pollResult(List.of(), 2 * hourMillis, 0)).isEqualTo(UploadRecovery.Result.WAITING);
-    assertThat(recovery.pollResult(WORKERS, 2 * hourMillis, 0)).isEqualTo(UploadRecovery.Result.WAITING);
-    assertThat(recovery.pollResult(WORKERS, 2 * hourMillis + 10_000, 0)).isEqualTo(UploadRecovery.Result.LOST);
+    assertThat(recovery.pollResult(List.of(), 2 * hourMillis, 0))
+        .isEqualTo(UploadRecovery.Result.WAITING);
+    assertThat(recovery.pollResult(WORKERS, 2 * hourMillis, 0))
+        .isEqualTo(UploadRecovery.Result.WAITING);
+    assertThat(recovery.pollResult(WORKERS, 2 * hourMillis + 10_000, 0))
+        .isEqualTo(UploadRecovery.Result.LOST);
   }
 
   @Test
@@ -49,10 +54,13 @@ class UploadRecoveryTest {
     StreamOutput sink = log.readSnapshot().get(StreamCatalog.OUTPUTS, "sink").orElseThrow();
     log.update(transaction ->
         transaction.put(
-            StreamCatalog.OFFSETS, "sink", new SourceOffsets("topic", Map.of(0, new SourceOffsets.Position(1, 0, 0)))));
+            StreamCatalog.OFFSETS,
+            "sink",
+            new SourceOffsets("topic", Map.of(0, new SourceOffsets.Position(1, 0, 0)))));
     log.update(transaction -> {
       CheckpointUndo.stageUndo(transaction, JOB_ID, 1, List.of(sink), List.of());
-      transaction.put(PendingUploads.KEYSPACE, JOB_ID, new PendingUploads(1, List.of(new BatchId.Range(0, 1))));
+      transaction.put(
+          PendingUploads.KEYSPACE, JOB_ID, new PendingUploads(1, List.of(new BatchId.Range(0, 1))));
     });
     return new UploadRecovery(holders, JOB_ID, log.readSnapshot());
   }

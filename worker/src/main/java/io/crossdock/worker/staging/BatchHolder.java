@@ -1,38 +1,39 @@
 package io.crossdock.worker.staging;
 
-import java.util.ArrayList;
 import io.crossdock.protocol.stream.BatchId;
 import io.crossdock.protocol.stream.StagingMessages.BatchStored;
 import io.crossdock.protocol.stream.StagingMessages.BatchesUploaded;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.rpc.Connection;
 import io.crossdock.protocol.stream.StagingMessages.DeleteBatches;
-import java.time.Duration;
-import io.crossdock.storage.FileBatch;
 import io.crossdock.protocol.stream.StagingMessages.FileFound;
 import io.crossdock.protocol.stream.StagingMessages.FindFile;
 import io.crossdock.protocol.stream.StagingMessages.FindNeededEpochs;
-import java.util.HashMap;
-import java.io.IOException;
-import io.crossdock.storage.IoClass;
+import io.crossdock.protocol.stream.StagingMessages.NeededEpochs;
+import io.crossdock.protocol.stream.StagingMessages.StoreBatch;
+import io.crossdock.protocol.stream.StagingMessages.UploadBatches;
+import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.MessageContext;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.Transport;
+import io.crossdock.storage.FileBatch;
+import io.crossdock.storage.IoClass;
+import io.crossdock.worker.context.WorkerContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.crossdock.rpc.MessageContext;
-import io.crossdock.protocol.stream.StagingMessages.NeededEpochs;
-import io.crossdock.rpc.NodeAddress;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import java.util.Set;
-import io.crossdock.protocol.stream.StagingMessages.StoreBatch;
-import java.util.function.Supplier;
-import io.crossdock.rpc.Transport;
-import io.crossdock.protocol.stream.StagingMessages.UploadBatches;
-import io.crossdock.worker.context.WorkerContext;
+
 /**
  * Holds this worker's staged batches and those of its peers, serves their files, and uploads them
  * for a later epoch. A batch is deleted only after its coordinator or a master has said that no log
@@ -60,7 +61,8 @@ public final class BatchHolder {
         StoreBatch.class,
         (request, origin) ->
             sendReply(
-                origin, storeBatch(request.id(), origin.getPayload()).thenApply(_ -> new BatchStored())));
+                origin,
+                storeBatch(request.id(), origin.getPayload()).thenApply(_ -> new BatchStored())));
     transport.registerHandler(DeleteBatches.class, (request, _) -> deleteBatches(request.end()));
     transport.registerHandler(
         UploadBatches.class,
@@ -68,7 +70,8 @@ public final class BatchHolder {
             sendReply(
                 origin,
                 CompletableFuture.supplyAsync(
-                    () -> new BatchesUploaded(uploadBatches(request)), Thread::startVirtualThread)));
+                    () -> new BatchesUploaded(uploadBatches(request)),
+                    Thread::startVirtualThread)));
     transport.registerHandler(FindFile.class, this::handleFind);
   }
 
@@ -106,7 +109,11 @@ public final class BatchHolder {
             .transport()
             .getConnection(peer)
             .request(
-                Lane.STREAM, new StoreBatch(id), BatchStored.class, TIMEOUT, ByteBuffer.wrap(batch)),
+                Lane.STREAM,
+                new StoreBatch(id),
+                BatchStored.class,
+                TIMEOUT,
+                ByteBuffer.wrap(batch)),
         storeBatch(id, batch));
   }
 

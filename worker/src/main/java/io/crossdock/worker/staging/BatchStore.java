@@ -1,14 +1,13 @@
 package io.crossdock.worker.staging;
 
-import io.crossdock.protocol.stream.BatchId;
 import com.google.common.util.concurrent.Striped;
+import io.crossdock.protocol.stream.BatchId;
 import io.crossdock.storage.FileBatch;
 import io.crossdock.storage.LocalFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -177,10 +176,7 @@ final class BatchStore {
       throw failure;
     }
     if (batches.containsKey(id)) {
-      LOGGER.warn(
-          "Deleting the damaged staged batch {}",
-          id.format(),
-          failure);
+      LOGGER.warn("Deleting the damaged staged batch {}", id.format(), failure);
       deleteBatch(id);
     }
   }

@@ -1,37 +1,38 @@
 package io.crossdock.worker.staging;
 
-import java.util.ArrayList;
 import io.crossdock.protocol.stream.BatchId;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StagedFileClient;
+import io.crossdock.protocol.stream.StagingMessages.DeleteBatches;
+import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Failures;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.FileBatch;
+import io.crossdock.storage.StagingBuffer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import io.crossdock.rpc.Connection;
-import io.crossdock.protocol.stream.StagingMessages.DeleteBatches;
-import java.time.Duration;
-import io.crossdock.rpc.Failures;
-import io.crossdock.storage.FileBatch;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.crossdock.protocol.stream.JobEpoch;
-import io.crossdock.rpc.Lane;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.crossdock.rpc.NodeAddress;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.crossdock.protocol.stream.StagedFileClient;
-import io.crossdock.storage.StagingBuffer;
-import java.util.stream.Stream;
-import io.crossdock.protocol.stream.StagingMessages.UploadProgress;
+
 /**
  * Makes the files of one epoch on this worker durable, one batch at a time: it syncs the batch here
- * and on a peer while it uploads it, and whichever ends first counts. So a full quota or a lost peer
- * only makes a checkpoint wait for the blob store. Thread-safe.
+ * and on a peer while it uploads it, and whichever ends first counts. So a full quota or a lost
+ * peer only makes a checkpoint wait for the blob store. Thread-safe.
  */
 public final class FileStager implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileStager.class);
@@ -76,7 +77,11 @@ public final class FileStager implements AutoCloseable {
 
   /** {@code workers} are those of the epoch. */
   public FileStager(
-      BatchHolder holder, JobEpoch job, List<NodeAddress> workers, int workerIndex, Connection master) {
+      BatchHolder holder,
+      JobEpoch job,
+      List<NodeAddress> workers,
+      int workerIndex,
+      Connection master) {
     this.holder = holder;
     this.job = job;
     this.workers = workers;
@@ -88,7 +93,8 @@ public final class FileStager implements AutoCloseable {
             .getWorker()
             .blobStore()
             .getStaging()
-            .openBuffer("%s-%d-%d".formatted(job.jobId(), job.epoch(), workerIndex), getHolderKey());
+            .openBuffer(
+                "%s-%d-%d".formatted(job.jobId(), job.epoch(), workerIndex), getHolderKey());
     uploader = Thread.ofVirtual().name("batch-uploader-" + job).start(this::uploadBatches);
   }
 
@@ -169,7 +175,8 @@ public final class FileStager implements AutoCloseable {
       isFlushWaiting = false;
       files = buffer.takeFiles();
       if (isClosed) {
-        return CompletableFuture.failedFuture(new IOException("the epoch %s has ended".formatted(job)));
+        return CompletableFuture.failedFuture(
+            new IOException("the epoch %s has ended".formatted(job)));
       }
       peer = holder.listPeers().contains(peer) ? peer : selectPeer(peer);
       buffer.setHolderKey(getHolderKey());
@@ -201,7 +208,8 @@ public final class FileStager implements AutoCloseable {
       batch.durability.complete(true);
       return;
     }
-    LOG.debug("Batch {} has no copy on worker {}, and waits for its upload", batch.id, target, failure);
+    LOG.debug(
+        "Batch {} has no copy on worker {}, and waits for its upload", batch.id, target, failure);
     synchronized (this) {
       peer = peer.equals(target) ? selectPeer(target) : peer;
     }
@@ -221,7 +229,10 @@ public final class FileStager implements AutoCloseable {
           }
           round.add(batch);
           files.putAll(own);
-          batch = BatchHolder.countBytes(files) < BatchHolder.UPLOAD_ROUND_BYTES ? unuploaded.poll() : null;
+          batch =
+              BatchHolder.countBytes(files) < BatchHolder.UPLOAD_ROUND_BYTES
+                  ? unuploaded.poll()
+                  : null;
         }
         uploadRound(files);
         synchronized (this) {
@@ -244,7 +255,10 @@ public final class FileStager implements AutoCloseable {
         return;
       } catch (CompletionException e) {
         if (attempt == 0 && !isClosed) {
-          LOG.warn("Stream job {} repeats the upload of its staged files: {}", job, Failures.unwrap(e).toString());
+          LOG.warn(
+              "Stream job {} repeats the upload of its staged files: {}",
+              job,
+              Failures.unwrap(e).toString());
         }
       }
       Thread.sleep(RETRY_DELAY);

@@ -1,7 +1,5 @@
 package io.crossdock.worker.stream;
 
-import io.crossdock.worker.staging.BatchHolder;
-import io.crossdock.worker.staging.FileStager;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
@@ -13,6 +11,8 @@ import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.WorkerContext;
+import io.crossdock.worker.staging.BatchHolder;
+import io.crossdock.worker.staging.FileStager;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,13 +41,16 @@ final class DeployedJob {
   private final Map<Integer, LocalDeployment> deployments = new HashMap<>();
 
   /** {@code first} is any deployment of the epoch. */
-  DeployedJob(WorkerContext worker, BatchHolder holder, StreamCommand.Deploy first, Connection master) {
+  DeployedJob(
+      WorkerContext worker, BatchHolder holder, StreamCommand.Deploy first, Connection master) {
     this.worker = worker;
     this.master = master;
     epoch = first.id().job();
     packs = new CheckpointPacks(worker, first.packPrefix(), first.workerIndex());
     stager =
-        first.stagesFiles() ? new FileStager(holder, epoch, first.workers(), first.workerIndex(), master) : null;
+        first.stagesFiles()
+            ? new FileStager(holder, epoch, first.workers(), first.workerIndex(), master)
+            : null;
   }
 
   WorkerContext getWorker() {

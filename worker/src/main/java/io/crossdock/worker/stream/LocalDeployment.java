@@ -1,6 +1,5 @@
 package io.crossdock.worker.stream;
 
-import io.crossdock.worker.staging.FileStager;
 import com.google.common.base.Throwables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.channel.GateId;
@@ -23,6 +22,7 @@ import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.TaskFailures;
 import io.crossdock.worker.context.WorkerContext;
+import io.crossdock.worker.staging.FileStager;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;

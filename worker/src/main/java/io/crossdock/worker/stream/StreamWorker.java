@@ -1,21 +1,21 @@
 package io.crossdock.worker.stream;
 
-import io.crossdock.worker.staging.BatchHolder;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.worker.staging.FileStager;
-import java.io.IOException;
-import java.util.Optional;
-import io.crossdock.protocol.stream.StagingMessages.StageFiles;
 import com.google.common.collect.Sets;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StagingMessages.StageFiles;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.rpc.Connection;
 import io.crossdock.worker.context.WorkerContext;
+import io.crossdock.worker.staging.BatchHolder;
+import io.crossdock.worker.staging.FileStager;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs the tasks that stream coordinators deploy on this worker, in the newest epoch of each job.
@@ -50,7 +50,8 @@ public final class StreamWorker implements AutoCloseable {
                         .map(stager -> stager.stageFiles(origin.getPayload()))
                         .orElseGet(() ->
                             CompletableFuture.failedFuture(
-                                new IOException("the epoch %s has ended".formatted(request.job()))))));
+                                new IOException(
+                                    "the epoch %s has ended".formatted(request.job()))))));
   }
 
   public synchronized boolean hasTasks() {
@@ -100,7 +101,8 @@ public final class StreamWorker implements AutoCloseable {
           stopJob(job.jobId());
         }
         jobs.computeIfAbsent(
-                job.jobId(), _ -> new DeployedJob(context, holder, start.deployments().getFirst(), master))
+                job.jobId(),
+                _ -> new DeployedJob(context, holder, start.deployments().getFirst(), master))
             .startDeployments(start.deployments(), budget);
         if (watchedConnections.add(master)) {
           master.getCloseFuture().thenRun(() -> removeMaster(master));

@@ -1,7 +1,5 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.metastore.stream.Replay;
-import io.crossdock.metastore.stream.UploadGuard;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -22,6 +20,7 @@ import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.PlanDefect;
+import io.crossdock.metastore.stream.Replay;
 import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
@@ -30,6 +29,7 @@ import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.UploadGuard;
 import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
