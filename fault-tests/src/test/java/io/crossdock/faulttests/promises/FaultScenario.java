@@ -93,9 +93,7 @@ enum FaultScenario {
       faults.restartCluster(UPLOAD, true);
     }
 
-    /**
-     * The other outputs of the first source cannot be computed again, so its job stages nothing.
-     */
+    // The first source has outputs that cannot be computed again, so its job stages nothing.
     @Override
     String formatCreateSql(StreamOutput output) {
       return output == StreamOutput.WINDOW_TOTALS

@@ -30,6 +30,8 @@ public record Replay(Map<String, Position> positions, List<String> directories) 
   private static final int MAX_DIRECTORIES_PER_ENTRY = 1000;
 
   /**
+   * The progress of one output.
+   *
    * @param offsets by {@link SourceInput#key}
    * @param metadataLocations by table id
    */
