@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.sql.optimizer.stage.HotWindowSplitter;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -99,6 +100,7 @@ public final class Optimizer {
                 KeyedScanSharing.shareScans(new TableWriteSorter(idAllocator).sortWrite(plan)));
     result =
         new MetadataRewriter(scanPlanner).rewritePlan(rewritePlan(result, estimator, stagePlanner));
+    result = new HotWindowSplitter(estimator, new CostModel(settings), idAllocator).rewritePlan(result);
     GroupAdvisor groupAdvisor = feedback.getGroupAdvisor();
     PlanNode speculative =
         groupAdvisor != null

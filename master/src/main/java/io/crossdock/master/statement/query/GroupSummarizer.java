@@ -42,10 +42,13 @@ import org.jspecify.annotations.Nullable;
  * journal/frequent-groups.md.
  */
 public final class GroupSummarizer implements GroupAdvisor {
-  /** Their aggregation and the test for them fit a core's cache. */
-  private static final int MAX_GROUP_COUNT = 16_384;
+  /** Their states and the test for them about fit a core's cache. */
+  private static final int MAX_GROUP_COUNT = 32_768;
 
-  /** A group with a 400,000th of the rows has 20 to 160 in the sample of a large table. */
+  /** Without the stored bound, further groups only enlarge the shuffle. */
+  private static final int MAX_GROUP_COUNT_WITHOUT_BOUND = 8192;
+
+  /** A group with an 800,000th of the rows has 10 to 80 in the sample of a large table. */
   private static final long MIN_SAMPLE_ROW_COUNT = 8_000_000;
 
   private static final long MAX_SAMPLE_ROW_COUNT = 64_000_000;
@@ -177,12 +180,12 @@ public final class GroupSummarizer implements GroupAdvisor {
         return null;
       }
       List<ScalarValue> buckets =
-          Arrays.stream(requireNonNull(summary.buckets()))
+          Arrays.stream(requireNonNull(summary.buckets())).limit(needsBound ? MAX_GROUP_COUNT : MAX_GROUP_COUNT_WITHOUT_BOUND)
               .sorted()
               .<ScalarValue>mapToObj(ScalarValue.LongValue::new)
               .toList();
       long bound = needsBound ? findBound(summary, buckets) : Long.MAX_VALUE;
-      return new FrequentGroups(buckets, Doubles.asList(summary.rowShares()), bound);
+      return new FrequentGroups(buckets, Doubles.asList(summary.rowShares()).subList(0, buckets.size()), bound);
     }
 
     /** Returns null unless an earlier statement has found most of the files. */

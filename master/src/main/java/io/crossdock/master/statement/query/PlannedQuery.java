@@ -178,8 +178,9 @@ public record PlannedQuery(
     List<LiveWorker> workers = scope.services().context().membership().getLiveWorkers();
     Set<Rewrite> disabledRewrites = new HashSet<>(scope.settings().getDisabledRewrites());
     if (hasHiddenScans) {
-      // EXPLAIN would show the key bounds of a hidden table.
+      // EXPLAIN would show the key bounds of a hidden table, and hashes of its frequent keys.
       disabledRewrites.add(Rewrite.JOIN_KEY_RANGES);
+      disabledRewrites.add(Rewrite.HOT_KEYS);
     }
 
     OptimizerSettings settings =

@@ -91,6 +91,10 @@ public final class CardinalityEstimator {
     return new CostModel.InputSize(getRowCount(node), measureRowBytes(node));
   }
 
+  @Nullable FilterSampler getSampler() {
+    return sampler;
+  }
+
   public SizeFeedback getFeedback() {
     return feedback;
   }

@@ -26,7 +26,7 @@ public record ColumnEstimate(
   /** A scan, and the rows that pass its filter. They bound the combinations of its columns. */
   record Origin(int scanId, double rowCount) {}
 
-  static ColumnEstimate ofDomain(double domainSize, double sourceRowCount) {
+  public static ColumnEstimate ofDomain(double domainSize, double sourceRowCount) {
     return new ColumnEstimate(
         Math.max(1, domainSize), sourceRowCount, 0, Double.NaN, Double.NaN, null);
   }

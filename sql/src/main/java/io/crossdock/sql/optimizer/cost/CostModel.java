@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.cost;
 
+import io.crossdock.sql.optimizer.settings.Rewrite;
 import com.google.common.primitives.Doubles;
 import io.crossdock.plan.Column;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
@@ -64,6 +65,12 @@ public final class CostModel {
 
   /** Workers cache the hash table of a small table, so that several executions share its cost. */
   private static final double EXECUTIONS_PER_CACHED_BUILD = 4;
+
+  /** One task sorts fewer rows in about the time of the stages that would divide them. */
+  private static final double MIN_HOT_ROW_COUNT = 500_000;
+
+  /** Dividing the rows of a key costs about this many times their work. */
+  private static final double HOT_CORE_SHARES = 3;
 
   private final OptimizerSettings settings;
 
@@ -148,6 +155,17 @@ public final class CostModel {
   private double getMaxCachePartitionCount() {
     return Math.max(
         SINGLE_PASS_PARTITION_COUNT, MAX_CACHE_PARTITIONS_PER_CORE * settings.coreCount());
+  }
+
+  /** Returns the rows from which one key of an input of {@code rowCount} rows delays its stage. */
+  public double getMinHotRowCount(double rowCount) {
+    return settings.isEnabled(Rewrite.HOT_KEYS)
+        ? Math.max(MIN_HOT_ROW_COUNT, HOT_CORE_SHARES * rowCount / settings.coreCount())
+        : Double.POSITIVE_INFINITY;
+  }
+
+  public int getCoreCount() {
+    return settings.coreCount();
   }
 
   public double getScanCost(double rowCount) {

@@ -1,5 +1,12 @@
 package io.crossdock.sql.optimizer.cost;
 
+import java.util.SortedMap;
+import com.google.common.collect.HashMultiset;
+import java.util.stream.IntStream;
+import io.crossdock.vector.ColumnVector;
+import com.google.common.collect.Multiset;
+import io.crossdock.execution.expression.Evaluator;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -73,6 +80,34 @@ public final class FilterSampler {
         table.rowCount()
             * selectivities.computeIfAbsent(scan.filter(), _ -> measureSelectivity(scan, table));
     return rowCount > MIN_CORRECTION_FACTOR * assumedRowCount ? rowCount : assumedRowCount;
+  }
+
+  /**
+   * Returns the shares of the rows of the sample by their {@code bucketFunction} of {@code keys},
+   * for the buckets with at least {@code minShare}. As for filters, a bucket's best block does not
+   * count.
+   */
+  SortedMap<Integer, Double> findFrequentBuckets(
+      TableScan scan, List<Column> keys, Expression bucketFunction, double minShare) {
+    List<RowBatch> blocks = getSample(scan, keys);
+    Evaluator evaluator = new ExpressionCompiler(keys, context).compile(bucketFunction);
+    Map<Integer, IntSummaryStatistics> counts = new HashMap<>();
+    for (RowBatch block : blocks) {
+      ColumnVector buckets = evaluator.evaluate(block);
+      Multiset<Integer> blockCounts = HashMultiset.create();
+      IntStream.range(0, block.rowCount()).forEach(row -> blockCounts.add(buckets.getInt(row)));
+      blockCounts.forEachEntry(
+          (bucket, count) -> counts.computeIfAbsent(bucket, _ -> new IntSummaryStatistics()).accept(count));
+    }
+    double sampledRowCount = blocks.stream().mapToInt(RowBatch::rowCount).sum();
+    SortedMap<Integer, Double> shares = new TreeMap<>();
+    counts.forEach((bucket, count) -> {
+      long matchCount = count.getSum() - count.getMax();
+      if (matchCount >= Math.max(MIN_MATCH_COUNT, minShare * sampledRowCount)) {
+        shares.put(bucket, matchCount / sampledRowCount);
+      }
+    });
+    return shares;
   }
 
   /** No value of a nearly unique column can be frequent. */

@@ -1,5 +1,7 @@
 package io.crossdock.sql.optimizer.join;
 
+import io.crossdock.sql.optimizer.cost.HotKeys;
+import io.crossdock.plan.JoinKey;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -83,12 +85,30 @@ public final class JoinPlanner {
           case INNER, FULL -> type;
           default -> null;
         };
-    if (swappedType == null
-        || getOrientationCost(swappedType, right, left, join)
-            >= getOrientationCost(type, left, right, join)) {
+    if (swappedType == null) {
       return join;
     }
-    return keyExtractor.createJoin(swappedType, right, left, conjuncts, null);
+    boolean prefersSwap =
+        getOrientationCost(swappedType, right, left, join) < getOrientationCost(type, left, right, join);
+    JoinType preferredType = prefersSwap ? swappedType : type;
+    if (preferredType.tracksBuildMatches() && type != JoinType.FULL) {
+      prefersSwap ^=
+          prefersSwap
+              ? hasHotBuildKey(right, left, join.keys().stream().map(JoinKey::left).toList())
+              : hasHotBuildKey(left, right, join.keys().stream().map(JoinKey::right).toList());
+    }
+    return prefersSwap ? keyExtractor.createJoin(swappedType, right, left, conjuncts, null) : join;
+  }
+
+  /**
+   * Returns whether one task would build a key's rows for longer than all cores would build {@code
+   * probe}. Only the hot partitions of a probe side can be divided.
+   */
+  private boolean hasHotBuildKey(PlanNode probe, PlanNode build, List<Column> keys) {
+    double clusterRowCount = estimator.getRowCount(build) * costModel.getCoreCount();
+    HotKeys hot =
+        clusterRowCount > estimator.getRowCount(probe) ? HotKeys.findKeys(build, keys, estimator, costModel) : null;
+    return hot != null && clusterRowCount * hot.rowShare() / hot.keyCount() > estimator.getRowCount(probe);
   }
 
   /**

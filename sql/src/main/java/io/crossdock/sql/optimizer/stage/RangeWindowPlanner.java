@@ -1,5 +1,8 @@
 package io.crossdock.sql.optimizer.stage;
 
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.sql.optimizer.cost.CostModel;
+import io.crossdock.sql.optimizer.cost.Estimate;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -23,8 +26,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans one window without partitions on all cores. Each sort range is a window partition, and its
- * results are combined with the totals of the earlier ranges, which a second read computes.
+ * Plans one window with few partitions on all cores. The rows of a partition in one sort range are
+ * a window partition of their own, and its results are combined with the totals of the other ranges,
+ * which a second read computes.
  */
 final class RangeWindowPlanner {
   private static final WindowCall.Frame EARLIER_ROWS =
@@ -59,12 +63,23 @@ final class RangeWindowPlanner {
       combiningCalls.add(
           new WindowCall(combined, combiningName, List.of(total), null, false, frame));
       Expression value = TypeCoercion.coerce(combined, total.type());
-      Column output = idAllocator.createColumn("total", total.type());
-      outputs.add(
-          new PlanNode.Assignment(
-              output,
-              name.equals("count") ? new Expression.Coalesce(List.of(value, ZERO)) : value));
-      return output;
+      return addOutput(name.equals("count") ? new Expression.Coalesce(List.of(value, ZERO)) : value);
+    }
+
+    /** Returns the result of {@code call} for a row whose neighbor is in another range. */
+    Expression addNeighbor(WindowCall call, Column isNeighbor) {
+      List<Expression> arguments = new ArrayList<>(call.arguments());
+      Column value = createResultColumn("any_value", arguments.subList(0, 1));
+      rangeCalls.add(
+          new AggregateCall(value, "any_value", List.of(arguments.getFirst()), false, isNeighbor, List.of(), List.of()));
+      arguments.set(0, value);
+      combiningCalls.add(copyCall(call, arguments));
+      return addOutput(combiningCalls.getLast().output());
+    }
+
+    private Column addOutput(Expression value) {
+      outputs.add(new PlanNode.Assignment(idAllocator.createColumn("total", value.type()), value));
+      return outputs.getLast().column();
     }
 
     Expression countRows(WindowCall.Frame frame) {
@@ -79,21 +94,24 @@ final class RangeWindowPlanner {
       Fragment totals =
           rows.createFragment(
               new PlanNode.Aggregate(
-                  input, List.of(range), rangeCalls, PlanNode.AggregateStep.SINGLE));
+                  input, localKeys, rangeCalls, PlanNode.AggregateStep.SINGLE));
       PlanNode combined =
           new PlanNode.Window(
               stages.addExchange(totals, List.of(), 0).root(),
-              List.of(),
+              window.partitionKeys(),
               List.of(SortKey.ofAscending(range)),
               combiningCalls);
-      Column buildKey = idAllocator.createColumn(range.name(), range.type());
+      List<JoinKey> keys =
+          localKeys.stream()
+              .map(key -> new JoinKey(key, idAllocator.createColumn(key.name(), key.type()), !key.equals(range)))
+              .toList();
       return new PlanNode.Join(
           JoinType.INNER,
           probe,
           new PlanNode.Project(
               combined,
-              Plans.concatenate(outputs, List.of(new PlanNode.Assignment(buildKey, range)))),
-          List.of(new JoinKey(range, buildKey, false)),
+              Plans.concatenate(outputs, keys.stream().map(key -> new PlanNode.Assignment(key.right(), key.left())).toList())),
+          keys,
           null,
           null,
           Plans.concatenate(
@@ -108,7 +126,16 @@ final class RangeWindowPlanner {
   private final SortPartitioner.RangeRows rows;
   private final RangeTotals rowTotals;
   private final RangeTotals peerGroupTotals;
+  private final RangeTotals edgeTotals;
   private final List<WindowCall> localCalls = new ArrayList<>();
+
+  /** The range and the partition keys. */
+  private final List<Column> localKeys;
+
+  /** Whether a row is the first or the last of its partition in its range. */
+  private final Column isFirst;
+
+  private final Column isLast;
 
   RangeWindowPlanner(
       IdAllocator idAllocator,
@@ -119,10 +146,14 @@ final class RangeWindowPlanner {
     this.stages = stages;
     this.window = window;
     this.rows = rows;
+    localKeys = Plans.concatenate(List.of(rows.rangeColumn()), window.partitionKeys()).stream().distinct().toList();
     rowTotals = new RangeTotals(rows.read());
+    isFirst = idAllocator.createColumn("is_first", DataType.BOOLEAN);
+    isLast = idAllocator.createColumn("is_last", DataType.BOOLEAN);
+    edgeTotals = new RangeTotals(selectEdgeRows());
     List<Column> peerKeys =
         Stream.concat(
-                Stream.of(rows.rangeColumn()), window.sortKeys().stream().map(SortKey::column))
+                localKeys.stream(), window.sortKeys().stream().map(SortKey::column))
             .distinct()
             .toList();
     peerGroupTotals =
@@ -131,9 +162,38 @@ final class RangeWindowPlanner {
                 rows.read(), peerKeys, List.of(), PlanNode.AggregateStep.SINGLE));
   }
 
-  /** Returns whether each call needs only totals of the rows outside its range. */
+  /** Sorts the rows again. A window breaks ties by the other columns, so the order is the same. */
+  private PlanNode selectEdgeRows() {
+    List<WindowCall> calls = List.of(createEdgeCall("lag"), createEdgeCall("lead"));
+    return new PlanNode.Filter(
+        Plans.addColumns(
+            new PlanNode.Window(rows.read(), localKeys, window.sortKeys(), calls),
+            List.of(
+                new PlanNode.Assignment(isFirst, new Expression.IsNull(calls.getFirst().output())),
+                new PlanNode.Assignment(isLast, new Expression.IsNull(calls.getLast().output())))),
+        new Expression.Or(List.of(isFirst, isLast)));
+  }
+
+  /** Returns a call that is NULL only for a row without that neighbor in its range. */
+  private WindowCall createEdgeCall(String name) {
+    Column output = idAllocator.createColumn(name, rows.rangeColumn().type());
+    return new WindowCall(output, name, List.of(rows.rangeColumn()), null, false, LogicalNodes.DEFAULT_FRAME);
+  }
+
+  private WindowCall copyCall(WindowCall call, List<Expression> arguments) {
+    Column output = idAllocator.createColumn(call.name(), call.output().type());
+    return new WindowCall(output, call.name(), List.copyOf(arguments), null, false, call.frame());
+  }
+
+  /** Returns whether the average partition of {@code window} is too large for one task. */
+  static boolean hasOnlyLargePartitions(PlanNode.Window window, CardinalityEstimator estimator, CostModel costModel) {
+    Estimate input = estimator.getEstimate(window.input());
+    return input.rowCount() / input.getGroupCount(window.partitionKeys()) >= costModel.getMinHotRowCount(input.rowCount());
+  }
+
+  /** Returns whether each call needs only totals or the edge rows of the other ranges. */
   static boolean isSupported(PlanNode.Window window) {
-    return window.partitionKeys().isEmpty()
+    return window.partitionKeys().stream().allMatch(key -> key.hasExactEquality() && SortPartitioner.isRangeKey(key))
         && window.calls().stream().allMatch(RangeWindowPlanner::isSupportedCall);
   }
 
@@ -150,6 +210,16 @@ final class RangeWindowPlanner {
           call.arguments().getFirst()
                   instanceof Expression.Literal(_, ScalarValue.LongValue(long count))
               && count > 0;
+      case "lag", "lead" -> {
+        List<Expression> arguments = call.arguments();
+        yield !call.ignoresNulls()
+            && arguments.getFirst() instanceof Column value
+            && value.type().equals(call.output().type())
+            && !value.type().isNested()
+            && arguments.stream().skip(1).allMatch(Expression.Literal.class::isInstance)
+            && (arguments.size() == 1
+                || (arguments.get(1) instanceof Expression.Literal(_, ScalarValue.LongValue(long offset)) && offset == 1));
+      }
       case "count" -> isRunning;
       // Adding two rounded floating-point sums would change the last bits.
       case "sum" ->
@@ -179,9 +249,9 @@ final class RangeWindowPlanner {
         localCalls.isEmpty()
             ? rows.read()
             : new PlanNode.Window(
-                rows.read(), List.of(rows.rangeColumn()), window.sortKeys(), localCalls);
+                rows.read(), localKeys, window.sortKeys(), localCalls);
     return rows.createFragment(
-        new PlanNode.Project(peerGroupTotals.joinTo(rowTotals.joinTo(local)), assignments));
+        new PlanNode.Project(edgeTotals.joinTo(peerGroupTotals.joinTo(rowTotals.joinTo(local))), assignments));
   }
 
   private Expression createResult(WindowCall call) {
@@ -194,8 +264,18 @@ final class RangeWindowPlanner {
               createCall("greatest", createCall("-", countAllRows(), ONE), ONE));
       case "cume_dist" -> divideAsDouble(addEarlierCount("count", rowTotals), countAllRows());
       case "ntile" -> createBucketNumber(call.arguments().getFirst());
+      case "lag", "lead" -> createNeighborResult(call);
       default -> createAggregateResult(call);
     };
+  }
+
+  private Expression createNeighborResult(WindowCall call) {
+    WindowCall edge = createEdgeCall(call.name());
+    WindowCall local = copyCall(call, call.arguments());
+    localCalls.addAll(List.of(edge, local));
+    Expression neighbor = edgeTotals.addNeighbor(call, call.name().equals("lag") ? isLast : isFirst);
+    return new Expression.Case(
+        List.of(new Expression.When(new Expression.IsNull(edge.output()), neighbor)), local.output());
   }
 
   private Expression addEarlierCount(String name, RangeTotals totals) {

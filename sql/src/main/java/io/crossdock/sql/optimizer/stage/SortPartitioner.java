@@ -79,8 +79,12 @@ final class SortPartitioner {
   /** Returns the leading keys whose samples have a bounded size. */
   private static List<SortKey> selectRangeKeys(List<SortKey> keys) {
     return keys.stream()
-        .takeWhile(key -> !key.column().type().isNested() && !key.column().type().isJson())
+        .takeWhile(key -> isRangeKey(key.column()))
         .toList();
+  }
+
+  static boolean isRangeKey(Column key) {
+    return !key.type().isNested() && !key.type().isJson();
   }
 
   /** Returns a fragment whose partitions, in ascending order, have the sorted rows. */
