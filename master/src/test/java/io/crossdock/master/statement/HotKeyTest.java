@@ -34,7 +34,7 @@ class HotKeyTest {
         """
         CREATE TABLE events AS
         SELECT i * 7919 % 60000 AS id, i * 31 % 9000 AS time, nullif(i % 97, 5) AS amount, 'n' || i % 13 AS note,
-               CASE WHEN i % 5 = 0 THEN i / 15 ELSE 0 END AS hot_key, CASE WHEN i % 5 = 0 THEN i / 15 END AS optional_key,
+               CASE WHEN i % 5 = 0 THEN i / 15 * 45 ELSE 0 END AS hot_key, CASE WHEN i % 5 = 0 THEN i / 15 * 45 END AS optional_key,
                nullif(i % 2, 0) AS side
         FROM generate_series(0::bigint, 59999) g(i);
         CREATE TABLE plans AS SELECT i * 7919 % 180000 AS id, i % 7 AS fee FROM generate_series(0::bigint, 179999) g(i);
