@@ -14,8 +14,18 @@ public sealed interface ScanSource {
   record IcebergTable(
       String name, String metadataLocation, boolean readsRewrittenFiles, int sampleInterval)
       implements ScanSource {
+    /**
+     * Starts the {@code metadataLocation} of a table of another catalog. An id of the version, a
+     * colon and the location of the file follow.
+     */
+    public static final String FOREIGN_PREFIX = "foreign:";
+
     public IcebergTable(String name, String metadataLocation) {
       this(name, metadataLocation, false, 0);
+    }
+
+    public boolean belongsToOtherCatalog() {
+      return metadataLocation.startsWith(FOREIGN_PREFIX);
     }
 
     /** Returns the source of a scan that needs only the files in which its plan changes rows. */
@@ -27,6 +37,14 @@ public sealed interface ScanSource {
       return new IcebergTable(name, metadataLocation, false, interval);
     }
   }
+
+  /**
+   * The rows of some delete files of a table of another catalog.
+   *
+   * @param equalityFieldIds those of the equality delete files, ascending; empty for the position
+   *     delete files
+   */
+  record IcebergDeletes(IcebergTable table, List<Integer> equalityFieldIds) implements ScanSource {}
 
   /** The files of {@code read_parquet}. */
   record ParquetFiles(String pattern) implements ScanSource {}
@@ -73,6 +91,22 @@ public sealed interface ScanSource {
   record Kafka(SourceDefinition definition, boolean redactsErrors) implements ScanSource {
     public Kafka(SourceDefinition definition) {
       this(definition, false);
+    }
+  }
+
+  /**
+   * A relation of a PostgreSQL database.
+   *
+   * @param relationSql the quoted schema and name
+   * @param rowCount an estimate
+   * @param blockCount that of the largest partition; -1 for a view or foreign table, whose rows
+   *     have no position and can differ between two reads
+   */
+  record PostgresTable(
+      String name, PostgresEndpoint endpoint, String relationSql, long rowCount, long blockCount)
+      implements ScanSource {
+    public boolean hasStoredRows() {
+      return blockCount >= 0;
     }
   }
 

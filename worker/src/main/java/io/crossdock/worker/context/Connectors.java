@@ -6,6 +6,7 @@ import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.kafka.KafkaConnector;
 import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.connectors.parquet.ParquetConnector;
+import io.crossdock.connectors.postgres.PostgresConnector;
 import io.crossdock.connectors.text.TextConnector;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.MorselSource;
@@ -36,6 +37,7 @@ public final class Connectors {
   private final ParquetConnector parquet;
   private final Connector text;
   private final Connector kafka;
+  private final Connector postgres;
   private final Connector series = new SeriesConnector();
   private final BlobCache diskCache;
 
@@ -49,6 +51,7 @@ public final class Connectors {
       boolean isColumnCacheEnabled) {
     text = new TextConnector(blobStore, ioScheduler);
     kafka = new KafkaConnector(cipher);
+    postgres = new PostgresConnector(cipher, ioScheduler);
     this.diskCache = diskCache;
     parquet =
         new ParquetConnector(
@@ -70,9 +73,11 @@ public final class Connectors {
 
   private Connector getConnector(ScanSource source) {
     return switch (source) {
-      case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> parquet;
+      case ScanSource.IcebergTable _, ScanSource.IcebergDeletes _, ScanSource.ParquetFiles _ ->
+          parquet;
       case ScanSource.TextFiles _ -> text;
       case ScanSource.Kafka _ -> kafka;
+      case ScanSource.PostgresTable _ -> postgres;
       case ScanSource.Series _ -> series;
     };
   }

@@ -25,6 +25,7 @@ import io.crossdock.vector.RowBatch;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -163,6 +164,12 @@ public final class CopyExport {
       export.writeBatch(batch);
     }
     return export.finishFile();
+  }
+
+  /** Writes COPY's default text format, in UTC, and returns the row count. */
+  public static long writeText(StatementResult result, OutputStream output) throws IOException {
+    RowFormatter formatter = new RowFormatter(CopyStatements.parseFormat(Map.of()), ZoneOffset.UTC);
+    return writeLines(result, formatter, false, output::write);
   }
 
   private static long writeLines(

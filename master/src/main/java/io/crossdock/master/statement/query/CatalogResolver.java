@@ -20,6 +20,7 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation.Rows;
@@ -432,6 +433,15 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
     return new Scan(
         new ScanSource.ParquetFiles(pattern),
         scope.fileListings().openParquetFiles(pattern).getColumns());
+  }
+
+  @Override
+  public io.crossdock.sql.Relation resolveForeignTable(ForeignName name) {
+    addUnversionedInput("a table of another catalog");
+    markHiddenScanUnless(access -> access.hasForeignPrivilege(name, Statement.Privilege.SELECT));
+    return scope
+        .getForeignCatalogs()
+        .resolveRelation(name, scope.transaction(), scope.getAccessControl());
   }
 
   private Scan resolveTextFiles(TextFormat.Kind kind, String pattern, Map<String, String> options) {
