@@ -1,8 +1,8 @@
 package io.crossdock.master.statement;
 
-import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
 import java.io.IOException;
@@ -10,13 +10,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+
 /** Compares the plans that divide hot keys with those that leave each key to one task. */
 @Timeout(240)
 class HotKeyTest {
@@ -74,9 +72,11 @@ class HotKeyTest {
         "optional_key, hot_key | amount NULLS FIRST, id | sum(amount) OVER w, max(note) OVER w, lag(id, 1, -1) OVER w",
         "side | note | count(amount) OVER w, lead(amount) OVER w, percent_rank() OVER w"
       })
-  void dividesTheHotPartitionsOfAWindow(String keys, String order, String calls) throws InterruptedException {
+  void dividesTheHotPartitionsOfAWindow(String keys, String order, String calls)
+      throws InterruptedException {
     checkRewrite(
-        "SELECT id, %s FROM events WINDOW w AS (PARTITION BY %s ORDER BY %s) ORDER BY id LIMIT 60000".formatted(calls, keys, order),
+        "SELECT id, %s FROM events WINDOW w AS (PARTITION BY %s ORDER BY %s) ORDER BY id LIMIT 60000"
+            .formatted(calls, keys, order),
         "Window by [sort_range, " + keys + "]");
   }
 
@@ -88,7 +88,8 @@ class HotKeyTest {
         "plans p RIGHT JOIN events e ON p.id = e.hot_key AND p.fee <> e.amount | left",
         "events e WHERE NOT EXISTS (SELECT FROM plans p WHERE p.id = e.hot_key AND p.fee > e.amount) | anti"
       })
-  void probesWithAPreservedSideThatHasAHotKey(String join, String type) throws InterruptedException {
+  void probesWithAPreservedSideThatHasAHotKey(String join, String type)
+      throws InterruptedException {
     checkRewrite("SELECT count(*), sum(e.id) FROM " + join, "HashJoin " + type + " ");
   }
 }

@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.sql.optimizer.stage.HotWindowSplitter;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -37,6 +36,7 @@ import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
 import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
+import io.crossdock.sql.optimizer.stage.HotWindowSplitter;
 import io.crossdock.sql.optimizer.stage.KeyedScanSharing;
 import io.crossdock.sql.optimizer.stage.MaterializationPlanner;
 import io.crossdock.sql.optimizer.stage.NotInPartitioner;
@@ -100,7 +100,8 @@ public final class Optimizer {
                 KeyedScanSharing.shareScans(new TableWriteSorter(idAllocator).sortWrite(plan)));
     result =
         new MetadataRewriter(scanPlanner).rewritePlan(rewritePlan(result, estimator, stagePlanner));
-    result = new HotWindowSplitter(estimator, new CostModel(settings), idAllocator).rewritePlan(result);
+    result =
+        new HotWindowSplitter(estimator, new CostModel(settings), idAllocator).rewritePlan(result);
     GroupAdvisor groupAdvisor = feedback.getGroupAdvisor();
     PlanNode speculative =
         groupAdvisor != null

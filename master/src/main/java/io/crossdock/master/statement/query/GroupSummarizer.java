@@ -180,12 +180,14 @@ public final class GroupSummarizer implements GroupAdvisor {
         return null;
       }
       List<ScalarValue> buckets =
-          Arrays.stream(requireNonNull(summary.buckets())).limit(needsBound ? MAX_GROUP_COUNT : MAX_GROUP_COUNT_WITHOUT_BOUND)
+          Arrays.stream(requireNonNull(summary.buckets()))
+              .limit(needsBound ? MAX_GROUP_COUNT : MAX_GROUP_COUNT_WITHOUT_BOUND)
               .sorted()
               .<ScalarValue>mapToObj(ScalarValue.LongValue::new)
               .toList();
       long bound = needsBound ? findBound(summary, buckets) : Long.MAX_VALUE;
-      return new FrequentGroups(buckets, Doubles.asList(summary.rowShares()).subList(0, buckets.size()), bound);
+      return new FrequentGroups(
+          buckets, Doubles.asList(summary.rowShares()).subList(0, buckets.size()), bound);
     }
 
     /** Returns null unless an earlier statement has found most of the files. */

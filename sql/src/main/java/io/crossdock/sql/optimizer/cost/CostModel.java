@@ -1,9 +1,9 @@
 package io.crossdock.sql.optimizer.cost;
 
-import io.crossdock.sql.optimizer.settings.Rewrite;
 import com.google.common.primitives.Doubles;
 import io.crossdock.plan.Column;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
+import io.crossdock.sql.optimizer.settings.Rewrite;
 import java.util.List;
 
 /**

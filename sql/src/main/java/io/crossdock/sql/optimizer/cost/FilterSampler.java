@@ -1,15 +1,11 @@
 package io.crossdock.sql.optimizer.cost;
 
-import java.util.SortedMap;
-import com.google.common.collect.HashMultiset;
-import java.util.stream.IntStream;
-import io.crossdock.vector.ColumnVector;
-import com.google.common.collect.Multiset;
-import io.crossdock.execution.expression.Evaluator;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
+import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
@@ -20,6 +16,7 @@ import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
@@ -33,6 +30,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Finds the scan filters that keep far more rows than uniform, independent columns would, by
@@ -96,8 +96,8 @@ public final class FilterSampler {
       ColumnVector buckets = evaluator.evaluate(block);
       Multiset<Integer> blockCounts = HashMultiset.create();
       IntStream.range(0, block.rowCount()).forEach(row -> blockCounts.add(buckets.getInt(row)));
-      blockCounts.forEachEntry(
-          (bucket, count) -> counts.computeIfAbsent(bucket, _ -> new IntSummaryStatistics()).accept(count));
+      blockCounts.forEachEntry((bucket, count) ->
+          counts.computeIfAbsent(bucket, _ -> new IntSummaryStatistics()).accept(count));
     }
     double sampledRowCount = blocks.stream().mapToInt(RowBatch::rowCount).sum();
     SortedMap<Integer, Double> shares = new TreeMap<>();

@@ -1,17 +1,17 @@
 package io.crossdock.sql.optimizer.cost;
 
-import io.crossdock.plan.Expression;
-import io.crossdock.vector.ScalarValue;
-import java.util.Objects;
 import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.plan.PlanNode.TableScan;
-import java.util.List;
 import io.crossdock.plan.Column;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The keys with too many rows for one task, according to a sample of their table. See
  * journal/hot-keys.md.
@@ -43,7 +43,8 @@ public record HotKeys(Expression condition, int keyCount, double rowShare) {
         ? null
         : new HotKeys(
             new Expression.InList(
-                bucket, shares.keySet().stream().<ScalarValue>map(ScalarValue.LongValue::new).toList()),
+                bucket,
+                shares.keySet().stream().<ScalarValue>map(ScalarValue.LongValue::new).toList()),
             shares.size(),
             shares.values().stream().mapToDouble(Double::doubleValue).sum());
   }

@@ -1,7 +1,5 @@
 package io.crossdock.sql.optimizer.join;
 
-import io.crossdock.sql.optimizer.cost.HotKeys;
-import io.crossdock.plan.JoinKey;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -10,6 +8,7 @@ import io.crossdock.plan.Expression.And;
 import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Join;
@@ -17,6 +16,7 @@ import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
+import io.crossdock.sql.optimizer.cost.HotKeys;
 import io.crossdock.sql.optimizer.join.JoinOrderEnumerator.JoinTree;
 import io.crossdock.sql.optimizer.rule.PredicateInference;
 import java.util.ArrayList;
@@ -89,7 +89,8 @@ public final class JoinPlanner {
       return join;
     }
     boolean prefersSwap =
-        getOrientationCost(swappedType, right, left, join) < getOrientationCost(type, left, right, join);
+        getOrientationCost(swappedType, right, left, join)
+            < getOrientationCost(type, left, right, join);
     JoinType preferredType = prefersSwap ? swappedType : type;
     if (preferredType.tracksBuildMatches() && type != JoinType.FULL) {
       prefersSwap ^=
@@ -107,8 +108,11 @@ public final class JoinPlanner {
   private boolean hasHotBuildKey(PlanNode probe, PlanNode build, List<Column> keys) {
     double clusterRowCount = estimator.getRowCount(build) * costModel.getCoreCount();
     HotKeys hot =
-        clusterRowCount > estimator.getRowCount(probe) ? HotKeys.findKeys(build, keys, estimator, costModel) : null;
-    return hot != null && clusterRowCount * hot.rowShare() / hot.keyCount() > estimator.getRowCount(probe);
+        clusterRowCount > estimator.getRowCount(probe)
+            ? HotKeys.findKeys(build, keys, estimator, costModel)
+            : null;
+    return hot != null
+        && clusterRowCount * hot.rowShare() / hot.keyCount() > estimator.getRowCount(probe);
   }
 
   /**

@@ -1,20 +1,21 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.sql.optimizer.cost.ColumnEstimate;
-import io.crossdock.plan.Expression;
-import io.crossdock.sql.decorrelation.PlanCopier;
-import java.util.HashMap;
-import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.sql.optimizer.cost.Estimate;
-import io.crossdock.sql.optimizer.cost.CostModel;
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
-import java.util.List;
-import io.crossdock.plan.RankBound;
 import io.crossdock.plan.Column;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.sql.optimizer.cost.HotKeys;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.RankBound;
+import io.crossdock.sql.decorrelation.PlanCopier;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.sql.optimizer.cost.ColumnEstimate;
+import io.crossdock.sql.optimizer.cost.CostModel;
+import io.crossdock.sql.optimizer.cost.Estimate;
+import io.crossdock.sql.optimizer.cost.HotKeys;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+
 /**
  * Computes the hot partitions of a window from a second scan, so that a {@link RangeWindowPlanner}
  * can divide them. See journal/hot-keys.md.
@@ -24,7 +25,8 @@ public final class HotWindowSplitter {
   private final CostModel costModel;
   private final IdAllocator idAllocator;
 
-  public HotWindowSplitter(CardinalityEstimator estimator, CostModel costModel, IdAllocator idAllocator) {
+  public HotWindowSplitter(
+      CardinalityEstimator estimator, CostModel costModel, IdAllocator idAllocator) {
     this.estimator = estimator;
     this.costModel = costModel;
     this.idAllocator = idAllocator;
@@ -43,7 +45,9 @@ public final class HotWindowSplitter {
                 && !RangeWindowPlanner.hasOnlyLargePartitions(window, estimator, costModel)
             ? HotKeys.findKeys(window.input(), window.partitionKeys(), estimator, costModel)
             : null;
-    return hot == null ? Plans.mapChangedInputs(node, this::rewritePlan) : splitWindow((PlanNode.Window) node, hot);
+    return hot == null
+        ? Plans.mapChangedInputs(node, this::rewritePlan)
+        : splitWindow((PlanNode.Window) node, hot);
   }
 
   private PlanNode splitWindow(PlanNode.Window window, HotKeys hot) {
@@ -63,7 +67,8 @@ public final class HotWindowSplitter {
     estimator.putEstimate(hotRows, new Estimate(hotRowCount, columns));
 
     PlanNode union =
-        new PlanNode.UnionAll(List.of(window.mapInputs(_ -> otherRows), hotWindow), window.getOutputColumns());
+        new PlanNode.UnionAll(
+            List.of(window.mapInputs(_ -> otherRows), hotWindow), window.getOutputColumns());
     estimator.putEstimate(union, estimator.getEstimate(window));
     return union;
   }

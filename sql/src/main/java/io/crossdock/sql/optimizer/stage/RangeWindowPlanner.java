@@ -1,8 +1,5 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
-import io.crossdock.sql.optimizer.cost.CostModel;
-import io.crossdock.sql.optimizer.cost.Estimate;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -18,6 +15,9 @@ import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.sql.optimizer.cost.CostModel;
+import io.crossdock.sql.optimizer.cost.Estimate;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one window with few partitions on all cores. The rows of a partition in one sort range are
- * a window partition of their own, and its results are combined with the totals of the other ranges,
- * which a second read computes.
+ * a window partition of their own, and its results are combined with the totals of the other
+ * ranges, which a second read computes.
  */
 final class RangeWindowPlanner {
   private static final WindowCall.Frame EARLIER_ROWS =
@@ -63,7 +63,8 @@ final class RangeWindowPlanner {
       combiningCalls.add(
           new WindowCall(combined, combiningName, List.of(total), null, false, frame));
       Expression value = TypeCoercion.coerce(combined, total.type());
-      return addOutput(name.equals("count") ? new Expression.Coalesce(List.of(value, ZERO)) : value);
+      return addOutput(
+          name.equals("count") ? new Expression.Coalesce(List.of(value, ZERO)) : value);
     }
 
     /** Returns the result of {@code call} for a row whose neighbor is in another range. */
@@ -71,7 +72,14 @@ final class RangeWindowPlanner {
       List<Expression> arguments = new ArrayList<>(call.arguments());
       Column value = createResultColumn("any_value", arguments.subList(0, 1));
       rangeCalls.add(
-          new AggregateCall(value, "any_value", List.of(arguments.getFirst()), false, isNeighbor, List.of(), List.of()));
+          new AggregateCall(
+              value,
+              "any_value",
+              List.of(arguments.getFirst()),
+              false,
+              isNeighbor,
+              List.of(),
+              List.of()));
       arguments.set(0, value);
       combiningCalls.add(copyCall(call, arguments));
       return addOutput(combiningCalls.getLast().output());
@@ -93,8 +101,7 @@ final class RangeWindowPlanner {
       Column range = rows.rangeColumn();
       Fragment totals =
           rows.createFragment(
-              new PlanNode.Aggregate(
-                  input, localKeys, rangeCalls, PlanNode.AggregateStep.SINGLE));
+              new PlanNode.Aggregate(input, localKeys, rangeCalls, PlanNode.AggregateStep.SINGLE));
       PlanNode combined =
           new PlanNode.Window(
               stages.addExchange(totals, List.of(), 0).root(),
@@ -103,14 +110,20 @@ final class RangeWindowPlanner {
               combiningCalls);
       List<JoinKey> keys =
           localKeys.stream()
-              .map(key -> new JoinKey(key, idAllocator.createColumn(key.name(), key.type()), !key.equals(range)))
+              .map(key ->
+                  new JoinKey(
+                      key, idAllocator.createColumn(key.name(), key.type()), !key.equals(range)))
               .toList();
       return new PlanNode.Join(
           JoinType.INNER,
           probe,
           new PlanNode.Project(
               combined,
-              Plans.concatenate(outputs, keys.stream().map(key -> new PlanNode.Assignment(key.right(), key.left())).toList())),
+              Plans.concatenate(
+                  outputs,
+                  keys.stream()
+                      .map(key -> new PlanNode.Assignment(key.right(), key.left()))
+                      .toList())),
           keys,
           null,
           null,
@@ -146,14 +159,16 @@ final class RangeWindowPlanner {
     this.stages = stages;
     this.window = window;
     this.rows = rows;
-    localKeys = Plans.concatenate(List.of(rows.rangeColumn()), window.partitionKeys()).stream().distinct().toList();
+    localKeys =
+        Plans.concatenate(List.of(rows.rangeColumn()), window.partitionKeys()).stream()
+            .distinct()
+            .toList();
     rowTotals = new RangeTotals(rows.read());
     isFirst = idAllocator.createColumn("is_first", DataType.BOOLEAN);
     isLast = idAllocator.createColumn("is_last", DataType.BOOLEAN);
     edgeTotals = new RangeTotals(selectEdgeRows());
     List<Column> peerKeys =
-        Stream.concat(
-                localKeys.stream(), window.sortKeys().stream().map(SortKey::column))
+        Stream.concat(localKeys.stream(), window.sortKeys().stream().map(SortKey::column))
             .distinct()
             .toList();
     peerGroupTotals =
@@ -177,7 +192,8 @@ final class RangeWindowPlanner {
   /** Returns a call that is NULL only for a row without that neighbor in its range. */
   private WindowCall createEdgeCall(String name) {
     Column output = idAllocator.createColumn(name, rows.rangeColumn().type());
-    return new WindowCall(output, name, List.of(rows.rangeColumn()), null, false, LogicalNodes.DEFAULT_FRAME);
+    return new WindowCall(
+        output, name, List.of(rows.rangeColumn()), null, false, LogicalNodes.DEFAULT_FRAME);
   }
 
   private WindowCall copyCall(WindowCall call, List<Expression> arguments) {
@@ -186,14 +202,17 @@ final class RangeWindowPlanner {
   }
 
   /** Returns whether the average partition of {@code window} is too large for one task. */
-  static boolean hasOnlyLargePartitions(PlanNode.Window window, CardinalityEstimator estimator, CostModel costModel) {
+  static boolean hasOnlyLargePartitions(
+      PlanNode.Window window, CardinalityEstimator estimator, CostModel costModel) {
     Estimate input = estimator.getEstimate(window.input());
-    return input.rowCount() / input.getGroupCount(window.partitionKeys()) >= costModel.getMinHotRowCount(input.rowCount());
+    return input.rowCount() / input.getGroupCount(window.partitionKeys())
+        >= costModel.getMinHotRowCount(input.rowCount());
   }
 
   /** Returns whether each call needs only totals or the edge rows of the other ranges. */
   static boolean isSupported(PlanNode.Window window) {
-    return window.partitionKeys().stream().allMatch(key -> key.hasExactEquality() && SortPartitioner.isRangeKey(key))
+    return window.partitionKeys().stream()
+            .allMatch(key -> key.hasExactEquality() && SortPartitioner.isRangeKey(key))
         && window.calls().stream().allMatch(RangeWindowPlanner::isSupportedCall);
   }
 
@@ -218,7 +237,9 @@ final class RangeWindowPlanner {
             && !value.type().isNested()
             && arguments.stream().skip(1).allMatch(Expression.Literal.class::isInstance)
             && (arguments.size() == 1
-                || (arguments.get(1) instanceof Expression.Literal(_, ScalarValue.LongValue(long offset)) && offset == 1));
+                || (arguments.get(1)
+                        instanceof Expression.Literal(_, ScalarValue.LongValue(long offset))
+                    && offset == 1));
       }
       case "count" -> isRunning;
       // Adding two rounded floating-point sums would change the last bits.
@@ -248,10 +269,10 @@ final class RangeWindowPlanner {
     PlanNode local =
         localCalls.isEmpty()
             ? rows.read()
-            : new PlanNode.Window(
-                rows.read(), localKeys, window.sortKeys(), localCalls);
+            : new PlanNode.Window(rows.read(), localKeys, window.sortKeys(), localCalls);
     return rows.createFragment(
-        new PlanNode.Project(edgeTotals.joinTo(peerGroupTotals.joinTo(rowTotals.joinTo(local))), assignments));
+        new PlanNode.Project(
+            edgeTotals.joinTo(peerGroupTotals.joinTo(rowTotals.joinTo(local))), assignments));
   }
 
   private Expression createResult(WindowCall call) {
@@ -273,9 +294,11 @@ final class RangeWindowPlanner {
     WindowCall edge = createEdgeCall(call.name());
     WindowCall local = copyCall(call, call.arguments());
     localCalls.addAll(List.of(edge, local));
-    Expression neighbor = edgeTotals.addNeighbor(call, call.name().equals("lag") ? isLast : isFirst);
+    Expression neighbor =
+        edgeTotals.addNeighbor(call, call.name().equals("lag") ? isLast : isFirst);
     return new Expression.Case(
-        List.of(new Expression.When(new Expression.IsNull(edge.output()), neighbor)), local.output());
+        List.of(new Expression.When(new Expression.IsNull(edge.output()), neighbor)),
+        local.output());
   }
 
   private Expression addEarlierCount(String name, RangeTotals totals) {

@@ -78,9 +78,7 @@ final class SortPartitioner {
 
   /** Returns the leading keys whose samples have a bounded size. */
   private static List<SortKey> selectRangeKeys(List<SortKey> keys) {
-    return keys.stream()
-        .takeWhile(key -> isRangeKey(key.column()))
-        .toList();
+    return keys.stream().takeWhile(key -> isRangeKey(key.column())).toList();
   }
 
   static boolean isRangeKey(Column key) {

@@ -238,10 +238,13 @@ public final class StagePlanner {
   private Fragment planWindow(Window window, Fragment input) {
     if (RangeWindowPlanner.isSupported(window)
         && (window.partitionKeys().isEmpty()
-            || (!input.isGroupedBy(window.partitionKeys()) && RangeWindowPlanner.hasOnlyLargePartitions(window, estimator, costModel)))
+            || (!input.isGroupedBy(window.partitionKeys())
+                && RangeWindowPlanner.hasOnlyLargePartitions(window, estimator, costModel)))
         && sortPartitioner.isBeneficial(input, window.input(), window.sortKeys())) {
       List<SortKey> order =
-          Plans.concatenate(window.partitionKeys().stream().map(SortKey::ofAscending).toList(), window.sortKeys());
+          Plans.concatenate(
+              window.partitionKeys().stream().map(SortKey::ofAscending).toList(),
+              window.sortKeys());
       return new RangeWindowPlanner(
               idAllocator,
               stages,
