@@ -83,7 +83,11 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
     long[] totals = store.getWords();
     int stride = store.getStride();
     if (sumBound >= (double) (1L << CARRY_SHIFT)) {
-      addLargeValues(groupIds, values, count);
+ if (store.getGroupCount() == 1 && count > 0) {
+  addLargeTotal(values, count);
+ } else {
+  addLargeValues(groupIds, values, count);
+ }
     } else if (store.getGroupCount() == 1 && count > 0) {
       long sum = 0;
       for (int row = 0; row < count; row++) {
@@ -113,6 +117,19 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
             (totals[index] + 2 * FewGroups.sumValues(wideGroupIds, values, count, groupId)) | 1;
       }
     }
+  }
+
+  /** Sums the halves of the values separately, which neither overflows nor branches. */
+  private void addLargeTotal(long[] values, int count) {
+    long highSum = 0;
+    long lowSum = 0;
+    for (int row = 0; row < count; row++) {
+      highSum += values[row] >> Integer.SIZE;
+      lowSum += values[row] & 0xFFFFFFFFL;
+    }
+    long carry = highSum >> (CARRY_SHIFT - Integer.SIZE);
+    addCarry(0, carry >> 63, carry);
+    addLargeValues(new int[2], new long[] {(highSum << Integer.SIZE) & LOW_MASK, lowSum}, 2);
   }
 
   private void addLargeValues(int[] groupIds, long[] values, int count) {
