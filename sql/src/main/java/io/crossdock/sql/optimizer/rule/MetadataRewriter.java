@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.rule;
 
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * to pass, and that excludes the other files by their bounds. See journal/shared-split-blocks.md.
  */
 public final class MetadataRewriter {
-  private final ScanPlanner scanPlanner;
+  /** Counting fewer rows by a scan adds little to the fixed cost of a query. */
+private static final long MIN_COUNTED_ROW_COUNT = 1 << 22;
+
+private final ScanPlanner scanPlanner;
 
   public MetadataRewriter(ScanPlanner scanPlanner) {
     this.scanPlanner = scanPlanner;
@@ -49,17 +53,23 @@ public final class MetadataRewriter {
     };
   }
 
-  /** Returns the scan that has the rows of {@code node}, if it reads many files. */
-  private @Nullable TableScan findLargeScan(PlanNode node) {
+  /**
+   * Returns the scan that has the rows of {@code node}, if it reads many files or, with {@code
+   * isOnlyCounted}, a table of many rows.
+   */
+  private @Nullable TableScan findLargeScan(PlanNode node, boolean isOnlyCounted) {
     return switch (node) {
-      case Project project -> findLargeScan(project.input());
-      case TableScan scan when scanPlanner.readsManyFiles(scan) -> scan;
+      case Project project -> findLargeScan(project.input(), isOnlyCounted);
+      case TableScan scan when scanPlanner.readsManyFiles(scan) || (isOnlyCounted && hasManyRows(scan)) -> scan;
       default -> null;
     };
   }
 
-  private PlanNode rewriteTopN(TopN topN) {
-    TableScan scan = findLargeScan(topN.input());
+  private boolean hasManyRows(TableScan scan) {
+ return scan.source() instanceof ScanSource.IcebergTable && scanPlanner.getStatistics(scan.source()).rowCount() >= MIN_COUNTED_ROW_COUNT;
+}
+
+private PlanNode rewriteTopN(TopN topN) { TableScan scan = findLargeScan(topN.input(), false);
     SortKey key = topN.keys().getFirst();
     Expression condition =
         scan == null ? null : findCondition(topN.input(), scan, key, topN.count());
@@ -69,7 +79,7 @@ public final class MetadataRewriter {
   }
 
   private PlanNode rewriteAggregate(Aggregate aggregate) {
-    TableScan scan = findLargeScan(aggregate.input());
+    TableScan scan = findLargeScan(aggregate.input(), aggregate.calls().stream().allMatch(MetadataRewriter::isRowCount));
     if (scan == null || aggregate.calls().stream().anyMatch(call -> call.filter() != null)) {
       return aggregate;
     }
@@ -77,7 +87,7 @@ public final class MetadataRewriter {
     List<AggregateCall> extremes = new ArrayList<>();
     List<Expression> conditions = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
-      if (call.name().equals("count") && call.arguments().isEmpty()) {
+      if (isRowCount(call)) {
         OptionalLong rowCount = scanPlanner.findRowCount(scan);
         if (rowCount.isEmpty()) {
           return aggregate;
@@ -111,7 +121,11 @@ public final class MetadataRewriter {
     return new Project(new Aggregate(input, List.of(), extremes, aggregate.step()), outputs);
   }
 
-  /**
+  private static boolean isRowCount(AggregateCall call) {
+ return call.name().equals("count") && call.arguments().isEmpty();
+}
+
+/**
    * Returns a condition on {@code scan} that the first {@code rowCount} rows of {@code node} pass.
    */
   private @Nullable Expression findCondition(
