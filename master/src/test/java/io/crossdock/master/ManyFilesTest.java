@@ -80,11 +80,14 @@ class ManyFilesTest {
       runSql(session, "INSERT INTO t VALUES (9000, 5, NULL)");
       assertAnswers(session, expectedSum + 9000);
 
-runSql(session, "CREATE TABLE large AS SELECT i FROM generate_series(1, 4200000) s(i)");
-runSql(session, "DELETE FROM large WHERE i = 7");
-assertThat(runSql(session, "EXPLAIN SELECT count(*) FROM large").toString()).doesNotContain("Scan");
-assertThat(runSql(session, "SELECT count(*) FROM large")).isEqualTo(runSql(session, "SELECT 4199999::bigint"));
-assertThat(runSql(session, "SELECT count(*) FROM large WHERE i > 5")).isEqualTo(runSql(session, "SELECT 4199994::bigint"));
+      runSql(session, "CREATE TABLE large AS SELECT i FROM generate_series(1, 4200000) s(i)");
+      runSql(session, "DELETE FROM large WHERE i = 7");
+      assertThat(runSql(session, "EXPLAIN SELECT count(*) FROM large").toString())
+          .doesNotContain("Scan");
+      assertThat(runSql(session, "SELECT count(*) FROM large"))
+          .isEqualTo(runSql(session, "SELECT 4199999::bigint"));
+      assertThat(runSql(session, "SELECT count(*) FROM large WHERE i > 5"))
+          .isEqualTo(runSql(session, "SELECT 4199994::bigint"));
     }
   }
 

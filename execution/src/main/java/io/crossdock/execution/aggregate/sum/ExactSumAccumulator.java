@@ -83,11 +83,11 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
     long[] totals = store.getWords();
     int stride = store.getStride();
     if (sumBound >= (double) (1L << CARRY_SHIFT)) {
- if (store.getGroupCount() == 1 && count > 0) {
-  addLargeTotal(values, count);
- } else {
-  addLargeValues(groupIds, values, count);
- }
+      if (store.getGroupCount() == 1 && count > 0) {
+        addLargeTotal(values, count);
+      } else {
+        addLargeValues(groupIds, values, count);
+      }
     } else if (store.getGroupCount() == 1 && count > 0) {
       long sum = 0;
       for (int row = 0; row < count; row++) {

@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer.rule;
 
-import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -13,6 +12,7 @@ import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.PlanNode.TopN;
 import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import java.util.ArrayList;
@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataRewriter {
   /** Counting fewer rows by a scan adds little to the fixed cost of a query. */
-private static final long MIN_COUNTED_ROW_COUNT = 1 << 22;
+  private static final long MIN_COUNTED_ROW_COUNT = 1 << 22;
 
-private final ScanPlanner scanPlanner;
+  private final ScanPlanner scanPlanner;
 
   public MetadataRewriter(ScanPlanner scanPlanner) {
     this.scanPlanner = scanPlanner;
@@ -60,16 +60,20 @@ private final ScanPlanner scanPlanner;
   private @Nullable TableScan findLargeScan(PlanNode node, boolean isOnlyCounted) {
     return switch (node) {
       case Project project -> findLargeScan(project.input(), isOnlyCounted);
-      case TableScan scan when scanPlanner.readsManyFiles(scan) || (isOnlyCounted && hasManyRows(scan)) -> scan;
+      case TableScan scan
+          when scanPlanner.readsManyFiles(scan) || (isOnlyCounted && hasManyRows(scan)) ->
+          scan;
       default -> null;
     };
   }
 
   private boolean hasManyRows(TableScan scan) {
- return scan.source() instanceof ScanSource.IcebergTable && scanPlanner.getStatistics(scan.source()).rowCount() >= MIN_COUNTED_ROW_COUNT;
-}
+    return scan.source() instanceof ScanSource.IcebergTable
+        && scanPlanner.getStatistics(scan.source()).rowCount() >= MIN_COUNTED_ROW_COUNT;
+  }
 
-private PlanNode rewriteTopN(TopN topN) { TableScan scan = findLargeScan(topN.input(), false);
+  private PlanNode rewriteTopN(TopN topN) {
+    TableScan scan = findLargeScan(topN.input(), false);
     SortKey key = topN.keys().getFirst();
     Expression condition =
         scan == null ? null : findCondition(topN.input(), scan, key, topN.count());
@@ -79,7 +83,9 @@ private PlanNode rewriteTopN(TopN topN) { TableScan scan = findLargeScan(topN.in
   }
 
   private PlanNode rewriteAggregate(Aggregate aggregate) {
-    TableScan scan = findLargeScan(aggregate.input(), aggregate.calls().stream().allMatch(MetadataRewriter::isRowCount));
+    TableScan scan =
+        findLargeScan(
+            aggregate.input(), aggregate.calls().stream().allMatch(MetadataRewriter::isRowCount));
     if (scan == null || aggregate.calls().stream().anyMatch(call -> call.filter() != null)) {
       return aggregate;
     }
@@ -122,10 +128,10 @@ private PlanNode rewriteTopN(TopN topN) { TableScan scan = findLargeScan(topN.in
   }
 
   private static boolean isRowCount(AggregateCall call) {
- return call.name().equals("count") && call.arguments().isEmpty();
-}
+    return call.name().equals("count") && call.arguments().isEmpty();
+  }
 
-/**
+  /**
    * Returns a condition on {@code scan} that the first {@code rowCount} rows of {@code node} pass.
    */
   private @Nullable Expression findCondition(
