@@ -14,9 +14,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Applies the masters' worker lists and placement maps to the segment store and the shard store.
@@ -35,6 +37,7 @@ final class PeerDirectory {
   private final Map<Connection, PlacementMap> maps = new HashMap<>();
   private PlacementMap map = PlacementMap.EMPTY;
   private Map<String, NodeAddress> shardPeers = Map.of();
+  private volatile List<NodeAddress> replicaPeers = List.of();
 
   /** Workers that have left a list and have not joined one since. */
   private final Set<NodeAddress> lostWorkers = new HashSet<>();
@@ -91,7 +94,18 @@ final class PeerDirectory {
         .anyMatch(peer -> !peer.failureDomain().equals(localWorker.failureDomain()))) {
       peers.removeIf(peer -> peer.failureDomain().equals(localWorker.failureDomain()));
     }
-    store.setPeers(peers.stream().map(WorkerInfo::address).collect(Collectors.toSet()));
+    replicaPeers = peers.stream().map(WorkerInfo::address).distinct().toList();
+    store.setPeers(Set.copyOf(replicaPeers));
+  }
+
+  /** Returns the workers that may hold a copy of this worker's data. */
+  List<NodeAddress> listReplicaPeers() {
+    return replicaPeers;
+  }
+
+  /** Includes this worker. */
+  synchronized List<NodeAddress> listLiveWorkers() {
+    return Stream.concat(Stream.of(localWorker.address()), shardPeers.values().stream()).toList();
   }
 
   /** Two masters can list different incarnations of a worker. */

@@ -45,9 +45,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,21 +126,19 @@ public final class IcebergStreamTables implements StreamTables {
   @Override
   public void prepareStaged(
       String bufferName,
+      String holderKey,
       Consumer<StreamTables> preparation,
-      Function<byte[], CompletableFuture<?>> stager) {
+      Predicate<byte[]> stager) {
     StagingBlobStore staging = warehouse.blobStore().getStaging();
-    try (StagingBuffer buffer = staging.openBuffer(bufferName)) {
+    try (StagingBuffer buffer = staging.openBuffer(bufferName, holderKey)) {
       preparation.accept(
           new IcebergStreamTables(
               store.withMetadataDirectories(buffer::resolveDirectory), pins, warehouse));
       Map<String, byte[]> files = buffer.takeFiles();
-      if (!files.isEmpty()
-          && !stager
-              .apply(FileBatch.encodeFiles(files))
-              .handle((_, failure) -> failure == null)
-              .join()) {
+      if (!files.isEmpty() && !stager.test(FileBatch.encodeFiles(files))) {
         var _ = ConcurrentCalls.mapAll(files.entrySet(), file -> writeUnstaged(staging, file));
       }
+      buffer.releaseFiles(files);
     }
   }
 

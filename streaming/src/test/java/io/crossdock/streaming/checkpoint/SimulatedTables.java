@@ -26,9 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tables whose files hold event ids. A file exists until the simulation deletes it as garbage. */
@@ -175,8 +174,9 @@ final class SimulatedTables implements StreamTables {
   @Override
   public void prepareStaged(
       String bufferName,
+      String holderKey,
       Consumer<StreamTables> preparation,
-      Function<byte[], CompletableFuture<?>> stager) {
+      Predicate<byte[]> stager) {
     preparation.accept(this);
   }
 

@@ -2,7 +2,10 @@ package io.crossdock.sql.optimizer.cost;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
+import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
@@ -13,6 +16,7 @@ import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
@@ -26,6 +30,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Finds the scan filters that keep far more rows than uniform, independent columns would, by
@@ -73,6 +80,34 @@ public final class FilterSampler {
         table.rowCount()
             * selectivities.computeIfAbsent(scan.filter(), _ -> measureSelectivity(scan, table));
     return rowCount > MIN_CORRECTION_FACTOR * assumedRowCount ? rowCount : assumedRowCount;
+  }
+
+  /**
+   * Returns the shares of the rows of the sample by their {@code bucketFunction} of {@code keys},
+   * for the buckets with at least {@code minShare}. As for filters, a bucket's best block does not
+   * count.
+   */
+  SortedMap<Integer, Double> findFrequentBuckets(
+      TableScan scan, List<Column> keys, Expression bucketFunction, double minShare) {
+    List<RowBatch> blocks = getSample(scan, keys);
+    Evaluator evaluator = new ExpressionCompiler(keys, context).compile(bucketFunction);
+    Map<Integer, IntSummaryStatistics> counts = new HashMap<>();
+    for (RowBatch block : blocks) {
+      ColumnVector buckets = evaluator.evaluate(block);
+      Multiset<Integer> blockCounts = HashMultiset.create();
+      IntStream.range(0, block.rowCount()).forEach(row -> blockCounts.add(buckets.getInt(row)));
+      blockCounts.forEachEntry((bucket, count) ->
+          counts.computeIfAbsent(bucket, _ -> new IntSummaryStatistics()).accept(count));
+    }
+    double sampledRowCount = blocks.stream().mapToInt(RowBatch::rowCount).sum();
+    SortedMap<Integer, Double> shares = new TreeMap<>();
+    counts.forEach((bucket, count) -> {
+      long matchCount = count.getSum() - count.getMax();
+      if (matchCount >= Math.max(MIN_MATCH_COUNT, minShare * sampledRowCount)) {
+        shares.put(bucket, matchCount / sampledRowCount);
+      }
+    });
+    return shares;
   }
 
   /** No value of a nearly unique column can be frequent. */
