@@ -37,7 +37,10 @@ So the foreign commit is deferred to the transaction's, which may have no other 
 PostgreSQL gets one `COPY` through the master. Parallel writers would need a staging table, the privilege to create it, and its cleanup after a failure.
 An Iceberg write logs no intent: after a crash between the foreign commit and the intent's removal, its abort would delete committed files.
 
-A job cannot insert yet. Its next owner would repeat a statement whose commit had succeeded, so it needs a token that the other system stores with the rows.
+A job's next owner would repeat a statement whose commit had succeeded. So a run logs the start of the foreign commit, and a later epoch that finds that entry fails the run. The window is the commit's duration.
+Resolving it needs a token per connector: PostgreSQL's `pg_xact_status`, or a property of Iceberg's snapshot that each attempt validates.
+
+Glue's `UpdateTable` is never repeated by the SDK. The repetition of an applied update is a conflict, after which Iceberg commits again. After an unclear failure, the table's metadata log shows whether the commit was applied.
 
 A first version took the write directory from the metadata file. The mock accepted that; a second Crossdock cluster refused the commit, because its REST reply gives each load a directory of its own.
 

@@ -129,7 +129,7 @@ final class ArchitectureTest {
     checkLibrary("org.apache.ratis..", "metadata");
     checkLibrary("com.google.protobuf..", "connectors.schema");
     checkLibrary("com.squareup.wire..", "connectors.schema");
-    checkLibrary("software.amazon.awssdk..", "storage");
+    checkLibrary("software.amazon.awssdk..", "storage", "catalog");
   }
 
   @Test

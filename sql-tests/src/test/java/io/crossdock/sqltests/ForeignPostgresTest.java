@@ -192,10 +192,14 @@ class ForeignPostgresTest {
   }
 
   @Test
-  void aJobLoadsATable() {
+  void jobsReadAndWriteTables() {
     runSql(session, "CREATE JOB load_ids AS CREATE TABLE ids AS SELECT id FROM ops.public.typed");
     runSql(session, "WAIT FOR JOB load_ids");
     assertRows("TABLE ids", "1", "2", "3");
+    runPostgres("CREATE TABLE returned (id int)");
+    runSql(session, "CREATE JOB return_ids AS INSERT INTO ops.public.returned TABLE ids");
+    runSql(session, "WAIT FOR JOB return_ids");
+    assertThat(runPostgres("TABLE returned ORDER BY id")).containsExactly("1", "2", "3");
     waitUntilDisconnected();
   }
 

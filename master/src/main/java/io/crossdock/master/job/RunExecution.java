@@ -1,5 +1,7 @@
 package io.crossdock.master.job;
 
+import io.crossdock.metastore.job.ForeignCommitStart;
+import io.crossdock.sql.Statement;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -231,6 +233,10 @@ final class RunExecution {
     try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
       List<ParsedStatement> statements = SqlParser.parseStatements(job.getDefinition(run).sql());
       ParsedStatement parsed = statements.get(run.statementIndex());
+      boolean writesOtherSystem = parsed.statement() instanceof Statement.InsertForeign;
+      if (writesOtherSystem) {
+        checkNoForeignCommit();
+      }
       audit.auditStatement(
           parsed,
           true,
@@ -239,6 +245,9 @@ final class RunExecution {
             stageStatement(parsed, transaction);
             return true;
           });
+      if (writesOtherSystem) {
+        recordForeignCommit(transaction);
+      }
       JobCounters counters = getCounters();
       transaction.stageChange(view -> {
         if (run.statementIndex() == statements.size() - 1) {
@@ -251,6 +260,28 @@ final class RunExecution {
       });
       audit.commitTransaction(transaction, new Cancellation());
     }
+  }
+
+  private void checkNoForeignCommit() {
+    if (log.readSnapshot().get(ForeignCommitStart.KEYSPACE, job.jobId()).equals(Optional.of(describeForeignCommit()))) {
+      throw new QueryException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "the run was interrupted while its INSERT committed in another catalog, which has all of its rows or none; check that before EXECUTE JOB");
+    }
+  }
+
+  /** No log entry is atomic with that commit, so its start must keep later epochs from repeating it. */
+  private void recordForeignCommit(SqlTransaction transaction) {
+    log.update(view -> {
+      verifyOwnership(view);
+      view.put(ForeignCommitStart.KEYSPACE, job.jobId(), describeForeignCommit());
+    });
+    transaction.refreshView();
+    transaction.stageChange(view -> view.remove(ForeignCommitStart.KEYSPACE, job.jobId()));
+  }
+
+  private ForeignCommitStart describeForeignCommit() {
+    return new ForeignCommitStart(run.runNumber(), run.statementIndex());
   }
 
   private void stageStatement(ParsedStatement parsed, SqlTransaction transaction) {

@@ -100,6 +100,7 @@ final class JobDefinitions {
     return switch (statement) {
       case Statement.Query _, Statement.CreateTable _, Statement.Truncate _, Statement.Call _ ->
           true;
+      case Statement.InsertForeign _ -> true;
       case Statement.CopyTo copy -> copy.path() != null;
       case Statement.Drop drop -> drop.kind() == Statement.ObjectKind.TABLE;
       default -> SqlTransaction.isTableWrite(statement);

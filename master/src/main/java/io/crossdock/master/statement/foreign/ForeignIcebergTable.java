@@ -2,7 +2,7 @@ package io.crossdock.master.statement.foreign;
 
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.IcebergTable;
-import io.crossdock.catalog.RestCatalogClient;
+import io.crossdock.catalog.IcebergCatalogClient;
 import io.crossdock.metastore.transaction.ForeignCommit;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.ScanSource;
@@ -23,7 +23,7 @@ import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One version of a table of an Iceberg REST catalog. */
+/** One version of a table of another Iceberg catalog. */
 final class ForeignIcebergTable implements ForeignTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ForeignIcebergTable.class);
 
@@ -31,13 +31,13 @@ final class ForeignIcebergTable implements ForeignTable {
   private final ScanSource.IcebergTable source;
   private final IcebergTable version;
   private final String dataDirectory;
-  private final RestCatalogClient client;
+  private final IcebergCatalogClient client;
   private final MasterContext context;
 
   ForeignIcebergTable(
       ForeignName name,
-      RestCatalogClient.Version loaded,
-      RestCatalogClient client,
+      IcebergCatalogClient.Version loaded,
+      IcebergCatalogClient client,
       MasterContext context) {
     this.name = name;
     this.client = client;

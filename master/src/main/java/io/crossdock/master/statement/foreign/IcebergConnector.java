@@ -1,6 +1,8 @@
 package io.crossdock.master.statement.foreign;
 
-import io.crossdock.catalog.RestCatalogClient;
+import com.google.common.collect.Sets;
+import java.util.Locale;
+import io.crossdock.catalog.IcebergCatalogClient;
 import io.crossdock.metastore.catalog.CatalogDefinition;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.scheduler.MasterContext;
@@ -13,43 +15,49 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** The tables of an Iceberg REST catalog. */
+/** The tables of an Iceberg REST catalog or of AWS Glue. */
 final class IcebergConnector implements CatalogConnector {
   private static final String URI_OPTION = "uri";
   private static final String OAUTH_URI_OPTION = "oauth2_server_uri";
+  private static final String KEY_ID_OPTION = "access_key_id";
+  private static final String SECRET_KEY_OPTION = "secret_access_key";
+  private static final Set<String> GLUE_OPTIONS = Set.of("region", "catalog_id", KEY_ID_OPTION, SECRET_KEY_OPTION);
 
   @Override
   public Set<String> listOptionNames() {
-    return Set.of("type", URI_OPTION, "warehouse", OAUTH_URI_OPTION, "scope");
+    return Set.of("type", URI_OPTION, "warehouse", OAUTH_URI_OPTION, "scope", "region", "catalog_id", KEY_ID_OPTION);
   }
 
   @Override
   public Set<String> listSecretOptionNames() {
-    return Set.of("credential", "token");
+    return Set.of("credential", "token", SECRET_KEY_OPTION);
   }
 
   @Override
   public void validateOptions(CatalogDefinition definition) {
     Map<String, String> options = definition.options();
-    if (!options.getOrDefault("type", "rest").equalsIgnoreCase("rest")) {
-      throw QueryException.createUnsupported("an Iceberg catalog whose type is not 'rest'");
+    String type = options.getOrDefault("type", "rest").toLowerCase(Locale.ROOT);
+    if (!Set.of("rest", "glue").contains(type)) {
+      throw QueryException.createUnsupported("an Iceberg catalog whose type is not 'rest' or 'glue'");
     }
-    checkUri(URI_OPTION, options.getOrDefault(URI_OPTION, ""));
-    if (options.containsKey(OAUTH_URI_OPTION)) {
-      checkUri(OAUTH_URI_OPTION, options.get(OAUTH_URI_OPTION));
+    boolean isGlue = type.equals("glue");
+    Set<String> names = Sets.union(options.keySet(), definition.secretNames().keySet());
+    for (String name : Sets.difference(names, Set.of("type", URI_OPTION))) {
+      checkOptions(GLUE_OPTIONS.contains(name) == isGlue, "option %s does not apply to the type '%s'".formatted(name, type));
     }
-    if (definition.secretNames().size() > 1) {
-      throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE, "the options credential and token exclude each other");
+    checkOptions(names.contains(isGlue ? "region" : URI_OPTION), "the type '%s' requires the option %s".formatted(type, isGlue ? "region" : URI_OPTION));
+    checkOptions(names.contains(KEY_ID_OPTION) == names.contains(SECRET_KEY_OPTION), "the options access_key_id and secret_access_key require each other");
+    checkOptions(definition.secretNames().size() <= 1, "the options credential and token exclude each other");
+    for (String name : List.of(URI_OPTION, OAUTH_URI_OPTION)) {
+      checkOptions(
+          !options.containsKey(name) || options.get(name).matches("(?i)https?://[^@?#,\\s]+"),
+          "option %s must be one http or https URL without credentials and without a query".formatted(name));
     }
   }
 
-  private static void checkUri(String optionName, String uri) {
-    if (!uri.matches("(?i)https?://[^@?#,\\s]+")) {
-      throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "option %s must be one http or https URL without credentials and without a query"
-              .formatted(optionName));
+  private static void checkOptions(boolean isValid, String message) {
+    if (!isValid) {
+      throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, message);
     }
   }
 
@@ -59,9 +67,9 @@ final class IcebergConnector implements CatalogConnector {
     Map<String, String> properties = new HashMap<>();
     definition.options().forEach((name, value) -> properties.put(name.replace('_', '-'), value));
     SecretCipher cipher = new SecretCipher(context.config().nodeSecret());
-    ciphertexts.forEach((name, value) -> properties.put(name, cipher.decryptValue(value)));
-    RestCatalogClient client =
-        new RestCatalogClient(context.tableStore(), definition.name(), properties);
+    ciphertexts.forEach((name, value) -> properties.put(name.replace('_', '-'), cipher.decryptValue(value)));
+    IcebergCatalogClient client =
+        new IcebergCatalogClient(context.tableStore(), definition.name(), properties);
     return new ForeignCatalog() {
       @Override
       public Optional<ForeignTable> findTable(ForeignName name) {

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.foreign;
 
+import org.apache.iceberg.BaseTable;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -152,7 +153,6 @@ class ForeignIcebergTest {
         session,
         "INSERT INTO lake.sales.scores (id) SELECT 1 / (i - 2) FROM generate_series(1, 4) t(i)",
         "22012");
-    assertSqlState(session, "CREATE JOB scoring AS " + insert, "0A000");
     assertThat(table.snapshots()).isEmpty();
     assertRows("TABLE local_scores");
 
@@ -177,6 +177,49 @@ class ForeignIcebergTest {
       catalog.setCommitStatusCode(200);
     }
     assertRows("TABLE lake.sales.racing", "2|Ulm");
+  }
+
+  @Test
+  void aJobNeverRepeatsACommitWhoseOutcomeIsUnknown() {
+    Table table = catalog.createTable("nightly", SCHEMA, PartitionSpec.unpartitioned(), 2);
+    runSql(session, "CREATE JOB nightly AS $$ INSERT INTO lake.sales.nightly VALUES (1); INSERT INTO lake.sales.nightly VALUES (2) $$");
+    runSql(session, "WAIT FOR JOB nightly");
+    assertRows("SELECT id FROM lake.sales.nightly", "1", "2");
+
+    catalog.setDropsCommitReplies(true);
+    try {
+      runSql(session, "EXECUTE JOB nightly");
+      assertSqlState(session, "WAIT FOR JOB nightly", "08007");
+    } finally {
+      catalog.setDropsCommitReplies(false);
+    }
+    assertThat(table.snapshots()).hasSize(3);
+    assertRows("SELECT id FROM lake.sales.nightly", "1", "2", "1");
+  }
+
+  @Test
+  void readsAndAppendsThroughGlue() throws IOException {
+    Table table = catalog.createTable("glued", SCHEMA, BY_HUB, 2);
+    appendRows(table, "Kiel", "(1, 'Kiel', 10)");
+    try (MockGlue glue = new MockGlue(((BaseTable) table).operations().current().metadataFileLocation())) {
+      runSql(session, "CREATE SECRET glue_key AS 'key-0815'");
+      runSql(
+          session,
+          "CREATE CATALOG aws USING iceberg WITH (type = 'glue', region = 'eu-central-1', uri = '%s', access_key_id = 'test', secret_access_key = SECRET glue_key)"
+              .formatted(glue.getUrl()));
+      assertRows("TABLE aws.sales.parcels", "1|Kiel|10");
+      assertRows("TABLE aws.information_schema.tables", "aws|sales|parcels");
+      assertSqlState(session, "TABLE aws.sales.hive", "0A000");
+      assertSqlState(session, "TABLE aws.sales.missing", "42P01");
+
+      int id = 1;
+      for (MockGlue.Fault fault : MockGlue.Fault.values()) {
+        glue.setNextFault(fault);
+        runSql(session, "INSERT INTO aws.sales.parcels VALUES (%d, 'Ulm', 0)".formatted(++id));
+      }
+      assertRows("SELECT id FROM aws.sales.parcels", "1", "2", "3", "4", "5");
+      assertThat(glue.getTable().path("Description").asString()).isEqualTo("kept");
+    }
   }
 
   @Test

@@ -44,6 +44,7 @@ final class MockRestCatalog implements AutoCloseable {
   private final Map<String, LocalOperations> tables = new ConcurrentHashMap<>();
   private volatile Runnable loadListener = () -> {};
   private volatile int commitStatusCode = 200;
+  private volatile boolean dropsCommitReplies;
 
   MockRestCatalog(Path directory) throws IOException {
     this.directory = directory;
@@ -77,6 +78,11 @@ final class MockRestCatalog implements AutoCloseable {
   /** Later commits are applied, and then answered with {@code statusCode}. */
   void setCommitStatusCode(int statusCode) {
     commitStatusCode = statusCode;
+  }
+
+  /** Later commits are applied, and then their connection is closed. */
+  void setDropsCommitReplies(boolean isEnabled) {
+    dropsCommitReplies = isEnabled;
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
@@ -126,7 +132,9 @@ final class MockRestCatalog implements AutoCloseable {
     TableMetadata.Builder builder = TableMetadata.buildFrom(base);
     request.updates().forEach(update -> update.applyTo(builder));
     table.commit(base, builder.build());
-    if (commitStatusCode == 200) {
+    if (dropsCommitReplies) {
+      throw new IOException("the server closes the connection");
+    } else if (commitStatusCode == 200) {
       sendResponse(exchange, 200, formatTable(table));
     } else {
       sendError(exchange, commitStatusCode, "ServiceFailureException", "the gateway timed out");
@@ -147,7 +155,7 @@ final class MockRestCatalog implements AutoCloseable {
             .formatted(statusCode, type, message));
   }
 
-  private static void sendResponse(HttpExchange exchange, int statusCode, String body)
+  static void sendResponse(HttpExchange exchange, int statusCode, String body)
       throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(statusCode, 0);

@@ -43,36 +43,29 @@ import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.rest.HTTPClient;
-import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.util.LocationUtil;
 
-/** Another system's Iceberg REST catalog. Thread-safe; every method blocks. */
-public final class RestCatalogClient {
+/** Another system's Iceberg catalog. Thread-safe; every method blocks. */
+public final class IcebergCatalogClient {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
-  private static final Map<String, String> FIXED_PROPERTIES =
-      Map.of(
-          "rest.client.connection-timeout-ms", "10000",
-          "rest.client.socket-timeout-ms", "60000",
-          "rest.client.max-retries", "3",
-          "rest-metrics-reporting-enabled", "false");
 
   private record Key(MetadataFiles files, String name, Map<String, String> properties) {}
 
-  /** A session has the catalog's configuration, its connections, and a token that it refreshes. */
-  private static final Cache<Key, RESTSessionCatalog> SESSIONS =
+  private static final Cache<Key, CatalogSession> SESSIONS =
       Caffeine.newBuilder()
           .expireAfterAccess(IDLE_TIMEOUT)
           .scheduler(Scheduler.systemScheduler())
-          .<Key, RESTSessionCatalog>removalListener(
+          .<Key, CatalogSession>removalListener(
               (_, session, _) -> closeSession(requireNonNull(session)))
           .build();
 
   private final TableStore store;
   private final Key key;
 
-  /** {@code properties} are those of Iceberg's REST client, with plaintext credentials. */
-  public RestCatalogClient(TableStore store, String name, Map<String, String> properties) {
+  /** {@code properties} are the catalog's options, with hyphens and with plaintext credentials. */
+  public IcebergCatalogClient(TableStore store, String name, Map<String, String> properties) {
     this.store = store;
     key = new Key(store.getMetadataFiles(), name, Map.copyOf(properties));
   }
@@ -88,7 +81,7 @@ public final class RestCatalogClient {
   public Optional<Version> findVersion(String namespace, String name) {
     return callCatalog(catalog -> {
       try {
-        TableMetadata metadata = getMetadata(catalog.loadTable(toIdentifier(namespace, name)));
+        TableMetadata metadata = getMetadata(catalog.loadTable(namespace, name));
         long versionId =
             Hashing.murmur3_128()
                 .hashUnencodedChars(metadata.uuid() + "@" + metadata.lastUpdatedMillis())
@@ -111,23 +104,7 @@ public final class RestCatalogClient {
 
   /** Returns the names of the tables by namespace, whose levels are separated by dots. */
   public Map<String, List<String>> listTables() {
-    return callCatalog(catalog -> {
-      Map<String, List<String>> names = new TreeMap<>();
-      collectTables(catalog, Namespace.empty(), names);
-      return names;
-    });
-  }
-
-  private static void collectTables(
-      Catalog catalog, Namespace parent, Map<String, List<String>> names) {
-    for (Namespace namespace : ((SupportsNamespaces) catalog).listNamespaces(parent)) {
-      if (namespace.length() > parent.length() && !names.containsKey(namespace.toString())) {
-        names.put(
-            namespace.toString(),
-            catalog.listTables(namespace).stream().map(TableIdentifier::name).toList());
-        collectTables(catalog, namespace, names);
-      }
-    }
+    return callCatalog(CatalogSession::listTables);
   }
 
   /**
@@ -141,7 +118,7 @@ public final class RestCatalogClient {
     List<DataFile> dataFiles = new SnapshotWriter(version).convertFiles(change);
     var _ =
         callCatalog(catalog -> {
-          Table table = catalog.loadTable(toIdentifier(namespace, name));
+          Table table = catalog.loadTable(namespace, name);
           if (!Objects.equals(getMetadata(table).uuid(), version.getMetadata().uuid())
               || table.schema().schemaId() != version.getMetadata().currentSchemaId()) {
             throw new CommitFailedException("the table was replaced, or its columns were changed");
@@ -164,14 +141,10 @@ public final class RestCatalogClient {
     return ((HasTableOperations) table).operations().current();
   }
 
-  private static TableIdentifier toIdentifier(String namespace, String name) {
-    return TableIdentifier.of(Namespace.of(namespace.split("\\.", -1)), name);
-  }
-
-  private <T> T callCatalog(Function<Catalog, T> call) {
+  private <T> T callCatalog(Function<CatalogSession, T> call) {
     try {
       return call.apply(
-          SESSIONS.get(key, _ -> openSession()).asCatalog(SessionContext.createEmpty()));
+          SESSIONS.get(key, _ -> openSession()));
     } catch (QueryException failure) {
       throw failure;
     } catch (RuntimeException failure) {
@@ -187,7 +160,7 @@ public final class RestCatalogClient {
   private QueryException translateFailure(RuntimeException failure) {
     Throwable cause = Throwables.getRootCause(failure);
     String message = failure.getMessage() + (cause.equals(failure) ? "" : ": " + cause);
-    for (String property : List.of("credential", "token")) {
+    for (String property : List.of("credential", "token", "secret-access-key")) {
       String secret = key.properties().getOrDefault(property, "");
       secret = secret.substring(secret.indexOf(':') + 1);
       if (!secret.isEmpty()) {
@@ -210,27 +183,18 @@ public final class RestCatalogClient {
     };
   }
 
-  private RESTSessionCatalog openSession() {
-    RESTSessionCatalog session =
-        new RESTSessionCatalog(
-            config ->
-                HTTPClient.builder(config)
-                    .uri(config.get(CatalogProperties.URI))
-                    .withHeaders(RESTUtil.configHeaders(config))
-                    .build(),
-            (_, _) -> new DurableFileIo(store));
-    Map<String, String> properties = new HashMap<>(FIXED_PROPERTIES);
-    properties.putAll(key.properties());
+  private CatalogSession openSession() {
+    FileIO fileIo = new DurableFileIo(store);
     try {
-      session.initialize(key.name(), properties);
-    } catch (RuntimeException failure) {
-      closeSession(session);
-      throw failure;
+      return "glue".equalsIgnoreCase(key.properties().get("type"))
+          ? new GlueSession(key.properties(), fileIo)
+          : new RestSession(key.name(), key.properties(), fileIo);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
-    return session;
   }
 
-  private static void closeSession(RESTSessionCatalog session) {
+  private static void closeSession(CatalogSession session) {
     try {
       session.close();
     } catch (IOException _) {
