@@ -1,5 +1,9 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.execution.operator.OperatorContext;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.plan.EvaluationContext;
@@ -19,9 +23,16 @@ public interface CopyOpener {
   /** A read of 0 bytes fails if the copy is unavailable. */
   BlobReader openCopy(Blob copy, IoClass ioClass) throws IOException;
 
-  /** Returns {@code morsels} with hints for the filtered copies that serve {@code scan}. */
-  default MorselSource addFilteredCopies(
-      PlanNode.TableScan scan, MorselSource morsels, EvaluationContext context) {
-    return morsels;
+  /**
+   * Returns the rows of {@code scan} from its filtered copies, or null if it can have none.
+   *
+   * @param scanFactory creates a scan that follows the hints of its morsels
+   */
+  default @Nullable SourceOperator tryScanFilteredCopies(
+      PlanNode.TableScan scan,
+      MorselSource morsels,
+      BiFunction<PlanNode.TableScan, MorselSource, SourceOperator> scanFactory,
+      OperatorContext context) {
+    return null;
   }
 }

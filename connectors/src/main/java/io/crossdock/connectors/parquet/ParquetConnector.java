@@ -95,11 +95,19 @@ public final class ParquetConnector implements Connector {
       MorselSource morsels,
       List<RuntimeFilter> runtimeFilters,
       OperatorContext context) {
+    SourceOperator copies =
+        copyOpener.tryScanFilteredCopies(
+            scan, morsels, (node, input) -> createFileScan(node, input, List.of(), context), context);
+    return copies != null ? copies : createFileScan(scan, morsels, runtimeFilters, context);
+  }
+
+  private SourceOperator createFileScan(
+      PlanNode.TableScan scan, MorselSource morsels, List<RuntimeFilter> runtimeFilters, OperatorContext context) {
     ScanOperator.Settings settings =
         new ScanOperator.Settings(getMinRequestCount(context), maxReadAheadBytes);
     return new ScanOperator(
         scan,
-        copyOpener.addFilteredCopies(scan, morsels, context.getEvaluationContext()),
+        morsels,
         runtimeFilters,
         context,
         new FileLoader(

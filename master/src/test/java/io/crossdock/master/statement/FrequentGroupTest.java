@@ -118,7 +118,7 @@ class FrequentGroupTest {
     assertThat(checkQuery(query)).contains(CHECK);
     runSql(
         session,
-        "INSERT INTO changed SELECT i, 4, 'p0', 1, 1000000 + i % 2000 FROM generate_series(1, 6000) g(i)");
+        "INSERT INTO changed SELECT i, 4, 'p0', 1, 1000000 + i % 3000 FROM generate_series(1, 9000) g(i)");
     assertThat(checkQuery(query)).contains(CHECK);
     // A few rows make this group the largest, although the sample has not seen it.
     runSql(

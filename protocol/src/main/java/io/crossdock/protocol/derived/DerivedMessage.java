@@ -1,12 +1,10 @@
 package io.crossdock.protocol.derived;
 
 import io.crossdock.plan.EvaluationContext;
-import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.SplitHint;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** A message to the worker that builds or holds entries. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -15,19 +13,9 @@ public sealed interface DerivedMessage {
    * Asks for an entry, which the worker builds if its budget allows. One-way.
    *
    * @param gainRatio the saving of one use, divided by the cost of the build
-   * @param filteredScan for a filtered copy, the scan of its rows
    */
-  record BuildEntry(
-      EntrySpec spec,
-      long rowCount,
-      double gainRatio,
-      EvaluationContext context,
-      PlanNode.@Nullable TableScan filteredScan)
-      implements DerivedMessage {
-    public BuildEntry(EntrySpec spec, long rowCount, double gainRatio, EvaluationContext context) {
-      this(spec, rowCount, gainRatio, context, null);
-    }
-  }
+  record BuildEntry(EntrySpec spec, long rowCount, double gainRatio, EvaluationContext context)
+      implements DerivedMessage {}
 
   /** A request, answered by itself with the bytes as payload. It fails if the entry is missing. */
   record ReadEntry(String id, long position, int length) implements DerivedMessage {}

@@ -1,5 +1,8 @@
 package io.crossdock.worker.derived;
 
+import io.crossdock.vector.encoding.ByteSink;
+import io.crossdock.storage.IoClass;
+import io.crossdock.protocol.derived.EntryReport;
 import com.google.common.cache.CacheBuilder;
 import io.crossdock.protocol.derived.DerivedMessage.BuildEntry;
 import io.crossdock.protocol.derived.EntrySpec;
@@ -31,6 +34,10 @@ final class BuildQueue {
 
   private static final Counter BUILD_COUNT = Counter.forName("derived_build_count");
   private static final Counter FAILURE_COUNT = Counter.forName("derived_build_failure_count");
+
+  private interface EntryWriter {
+    StoredEntry.FileEntry writeEntry(EntryFile file) throws IOException;
+  }
 
   private final WorkerContext worker;
   private final EntryStore store;
@@ -109,14 +116,36 @@ final class BuildQueue {
         .anyMatch(entry -> entry.getSpec().coversSpec(request.spec()))) {
       return;
     }
+    storeEntry(
+        request,
+        request.rowCount() * request.spec().columns().size() * BYTES_PER_VALUE,
+        file -> new EntryBuilder(worker, store, request, file).buildEntry());
+  }
+
+  /** Stores an entry that a scan has encoded, unless its source is deleted first. Never blocks. */
+  synchronized void storeEncodedEntry(BuildEntry request, List<ByteSink> parts) {
+    running.add(request);
+    long sizeBytes = parts.stream().mapToLong(ByteSink::getSize).sum();
+    EntryWriter writer =
+        file -> {
+          file.appendParts(parts);
+          return new StoredEntry.FileEntry(
+              new EntryReport.Entry(file.getId(), request.spec(), sizeBytes), file, null, request.gainRatio());
+        };
+    worker
+        .ioScheduler()
+        .run(IoClass.QUERY, () -> storeEntry(request, sizeBytes, writer))
+        .whenComplete((_, failure) -> {
+          FAILURE_COUNT.add(failure == null ? 0 : 1);
+          cancelBuilds(request.spec()::equals);
+        });
+  }
+
+  private void storeEntry(BuildEntry request, long estimatedBytes, EntryWriter writer) throws IOException {
     EntryFile file = new EntryFile(store.createPath());
     boolean isStored = false;
     try {
-      isStored =
-          store.freeSpace(
-                  request.rowCount() * request.spec().columns().size() * BYTES_PER_VALUE,
-                  request.gainRatio())
-              && commitBuild(request, new EntryBuilder(worker, store, request, file).buildEntry());
+      isStored = store.freeSpace(estimatedBytes, request.gainRatio()) && commitBuild(request, writer.writeEntry(file));
     } finally {
       if (!isStored) {
         file.deleteFile();

@@ -1,5 +1,8 @@
 package io.crossdock.worker.derived;
 
+import io.crossdock.execution.operator.OperatorContext;
+import java.util.function.BiFunction;
+import io.crossdock.execution.operator.SourceOperator;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import io.crossdock.connectors.cache.Blob;
@@ -69,10 +72,13 @@ public final class CopyReaders implements CopyOpener {
   }
 
   @Override
-  public MorselSource addFilteredCopies(
-      PlanNode.TableScan scan, MorselSource morsels, EvaluationContext context) {
+  public @Nullable SourceOperator tryScanFilteredCopies(
+      PlanNode.TableScan scan,
+      MorselSource morsels,
+      BiFunction<PlanNode.TableScan, MorselSource, SourceOperator> scanFactory,
+      OperatorContext context) {
     FilteredCopies copies = filteredCopies;
-    return copies == null ? morsels : copies.addHints(scan, morsels, context);
+    return copies == null ? null : copies.tryCreateScan(scan, morsels, scanFactory, context);
   }
 
   @Override

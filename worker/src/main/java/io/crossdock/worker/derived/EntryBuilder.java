@@ -27,7 +27,6 @@ import io.crossdock.worker.context.WorkerContext;
 import io.crossdock.worker.derived.StoredEntry.FileEntry;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +52,17 @@ final class EntryBuilder {
   }
 
   FileEntry buildEntry() throws IOException {
+    List<TableColumn> columns =
+        Stream.concat(Stream.of(spec.key()), spec.columns().stream()).distinct().toList();
+    IdAllocator ids = new IdAllocator();
     PlanNode.TableScan scan =
-        Objects.requireNonNullElseGet(request.filteredScan(), this::createScan);
-    List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
+        PlanNode.TableScan.of(
+            0,
+            new ScanSource.ParquetFiles(spec.source().path()),
+            columns.stream()
+                .map(column ->
+                    new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
+                .toList());
     try (TaskContext context =
         new TaskContext(
             worker, new SegmentId(JOB_ID, file.getId()), WorkloadClass.BATCH, request.context())) {
@@ -74,12 +81,6 @@ final class EntryBuilder {
           return describeEntry(index);
         }
       }
-      if (spec.kind() == EntrySpec.Kind.FILTERED_COPY) {
-        try (rows) {
-          encodeRows(rows, new CopyEncoder(columns), context);
-          return describeEntry(null);
-        }
-      }
       List<SortKey> order = List.of(SortKey.ofAscending(scan.outputs().getFirst()));
       try (SourceOperator sorted =
           new Pipeline(
@@ -88,20 +89,6 @@ final class EntryBuilder {
         return describeEntry(null);
       }
     }
-  }
-
-  /** Returns a scan whose first column is the key. */
-  private PlanNode.TableScan createScan() {
-    List<TableColumn> columns =
-        Stream.concat(Stream.of(spec.key()), spec.columns().stream()).distinct().toList();
-    IdAllocator ids = new IdAllocator();
-    return PlanNode.TableScan.of(
-        0,
-        new ScanSource.ParquetFiles(spec.source().path()),
-        columns.stream()
-            .map(column ->
-                new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
-            .toList());
   }
 
   private FileEntry describeEntry(@Nullable KeyIndex index) {

@@ -1,5 +1,21 @@
 package io.crossdock.worker.derived;
 
+import io.crossdock.execution.operator.FilterProjectOperator;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.operator.TransformOperator;
+import io.crossdock.plan.Expressions;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.vector.memory.MemoryReservation;
+import io.crossdock.execution.operator.SequentialSource;
+import io.crossdock.vector.QueryException;
+import java.util.HashSet;
+import io.crossdock.execution.operator.Pipeline;
+import org.jspecify.annotations.Nullable;
+import io.crossdock.vector.encoding.ByteSink;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.execution.operator.ConcurrentSources;
+import java.util.function.BiFunction;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
@@ -32,7 +48,7 @@ import java.util.stream.Collectors;
 
 /**
  * Replaces the splits of a scan with a {@link BucketFilter} by local copies of their passing rows,
- * and requests the missing copies. No master knows them. Thread-safe. See
+ * and stores the missing copies as it scans. No master knows them. Thread-safe. See
  * journal/frequent-groups.md.
  */
 final class FilteredCopies {
@@ -42,8 +58,6 @@ final class FilteredCopies {
   /** A smaller split is a few pages, which a scan reads as fast as a copy. */
   private static final long MIN_ROW_COUNT = 8192;
 
-  /** For the estimated size of a copy. */
-  private static final int SOURCE_ROWS_PER_ROW = 8;
 
   private static final Counter HIT_COUNT = Counter.forName("filtered_copy_hit_count");
 
@@ -57,29 +71,44 @@ final class FilteredCopies {
     this.transport = transport;
   }
 
-  MorselSource addHints(PlanNode.TableScan scan, MorselSource morsels, EvaluationContext context) {
+  @Nullable SourceOperator tryCreateScan(
+      PlanNode.TableScan scan,
+      MorselSource morsels,
+      BiFunction<PlanNode.TableScan, MorselSource, SourceOperator> scanFactory,
+      OperatorContext context) {
     Expression.InList filter = BucketFilter.findFilter(scan);
-    if (filter == null || !FeatureFlag.FILTERED_COPIES.isEnabled()) {
-      return morsels;
-    }
-    FilteredScan filtered = new FilteredScan(scan, filter, context);
-    return (heldCount, isWaiting) -> {
-      ScanMorsel morsel = morsels.pollMorsel(heldCount, isWaiting);
-      return morsel == null ? null : filtered.addHint(morsel);
-    };
+    return filter == null || !FeatureFlag.FILTERED_COPIES.isEnabled()
+        ? null
+        : new FilteredScan(scan, filter, morsels, scanFactory, context);
   }
 
   private record KeyColumns(List<TableColumn> keys) {}
 
-  private final class FilteredScan {
-    private final Map<TableColumn, Column> columnsBySource = new HashMap<>();
+  /** A morsel, and the copy that its scan must store, if any. */
+  private record PlannedMorsel(ScanMorsel morsel, @Nullable EntrySpec missingCopy) {}
+
+  /** One operator scans each run of morsels that store nothing. The others have their own. */
+  private final class FilteredScan extends SequentialSource {
+    private final Map<TableColumn, Column> columnsBySource = new LinkedHashMap<>();
+    private final PlanNode.TableScan scan;
     private final Expression.InList filter;
-    private final EvaluationContext context;
+    private final MorselSource morsels;
+    private final BiFunction<PlanNode.TableScan, MorselSource, SourceOperator> scanFactory;
+    private final OperatorContext context;
     private final List<TableColumn> keys;
     private final String digest;
+    private @Nullable PlannedMorsel next;
 
-    FilteredScan(PlanNode.TableScan scan, Expression.InList filter, EvaluationContext context) {
+    FilteredScan(
+        PlanNode.TableScan scan,
+        Expression.InList filter,
+        MorselSource morsels,
+        BiFunction<PlanNode.TableScan, MorselSource, SourceOperator> scanFactory,
+        OperatorContext context) {
+      this.scan = scan;
       this.filter = filter;
+      this.morsels = morsels;
+      this.scanFactory = scanFactory;
       this.context = context;
       Map<Expression, TableColumn> sources = new HashMap<>();
       for (PlanNode.ScanColumn column : scan.columns()) {
@@ -99,25 +128,52 @@ final class FilteredCopies {
       digest = hasher.hash().toString();
     }
 
-    ScanMorsel addHint(ScanMorsel morsel) {
+    @Override
+    protected @Nullable SourceOperator createNextSource() {
+      PlannedMorsel first = peekMorsel(0, false);
+      if (first == null) {
+        return null;
+      }
+      return first.missingCopy() == null
+          ? scanFactory.apply(scan, this::pollOrdinaryMorsel)
+          : new ConcurrentSources(this::openStoringScan);
+    }
+
+    private @Nullable PlannedMorsel peekMorsel(int heldCount, boolean isWaiting) {
+      ScanMorsel morsel = next == null ? morsels.pollMorsel(heldCount, isWaiting) : null;
+      if (morsel != null) {
+        next = planMorsel(morsel);
+      }
+      return next;
+    }
+
+    private @Nullable ScanMorsel pollOrdinaryMorsel(int heldCount, boolean isWaiting) {
+      PlannedMorsel planned = peekMorsel(heldCount, isWaiting);
+      if (planned == null || planned.missingCopy() != null) {
+        return null;
+      }
+      next = null;
+      return planned.morsel();
+    }
+
+    private PlannedMorsel planMorsel(ScanMorsel morsel) {
       FileSplit split = ((Split.File) morsel.split()).file();
       if (morsel.partCount() > 1
           || split.hint() != null
           || !split.holderNames().isEmpty()
           || split.rowCount() < MIN_ROW_COUNT) {
-        return morsel;
+        return new PlannedMorsel(morsel, null);
       }
       EntrySpec spec =
           new EntrySpec(
               EntrySpec.Kind.FILTERED_COPY,
               split,
               keys.getFirst(),
-              columnsBySource.keySet(),
+              Set.copyOf(columnsBySource.keySet()),
               digest);
       StoredEntry.FileEntry copy = store.findFilteredCopy(spec);
       if (copy == null || !copy.getSpec().coversSpec(spec)) {
-        requestBuild(spec, copy == null ? Set.of() : copy.getSpec().columns());
-        return morsel;
+        return new PlannedMorsel(morsel, copy == null ? spec : addStoredColumns(spec, copy.getSpec()));
       }
       HIT_COUNT.add(1);
       SplitHint hint =
@@ -127,37 +183,102 @@ final class FilteredCopies {
                   copy.getId(),
                   split.path(),
                   copy.getSizeBytes()));
-      return new ScanMorsel(new Split.File(split.withHint(hint, split.rowCount())), 0, 1);
+      return new PlannedMorsel(new ScanMorsel(new Split.File(split.withHint(hint, split.rowCount())), 0, 1), null);
     }
 
-    /** Keeps the {@code storedColumns} of earlier scans, unless their name or type has changed. */
-    private void requestBuild(EntrySpec spec, Set<TableColumn> storedColumns) {
-      List<PlanNode.ScanColumn> columns = new ArrayList<>();
-      columnsBySource.forEach(
-          (source, column) -> columns.add(new PlanNode.ScanColumn(column, source)));
-      int nextId = columnsBySource.values().stream().mapToInt(Column::id).max().orElseThrow() + 1;
-      for (TableColumn stored : storedColumns) {
+    /** Keeps the columns of earlier scans, unless their name or type has changed. */
+    private static EntrySpec addStoredColumns(EntrySpec spec, EntrySpec stored) {
+      Set<TableColumn> columns = new HashSet<>(spec.columns());
+      for (TableColumn column : stored.columns()) {
         if (spec.columns().stream()
-            .noneMatch(other ->
-                other.fieldId() == stored.fieldId() || other.name().equals(stored.name()))) {
-          columns.add(
-              new PlanNode.ScanColumn(new Column(nextId++, stored.name(), stored.type()), stored));
+            .noneMatch(other -> other.fieldId() == column.fieldId() || other.name().equals(column.name()))) {
+          columns.add(column);
         }
       }
-      builds.addRequest(
-          new DerivedMessage.BuildEntry(
-              spec.withColumns(
-                  columns.stream().map(PlanNode.ScanColumn::source).collect(Collectors.toSet())),
-              spec.source().rowCount() / SOURCE_ROWS_PER_ROW,
-              GAIN_RATIO,
-              context,
-              new PlanNode.TableScan(
-                  0,
-                  new ScanSource.ParquetFiles(spec.source().path()),
-                  columns,
-                  filter,
-                  columns.stream().map(PlanNode.ScanColumn::column).toList(),
-                  false)));
+      return spec.withColumns(columns);
+    }
+
+    /** Returns null unless the next morsel lacks its copy. The other conjuncts follow the encoder. */
+    private @Nullable SourceOperator openStoringScan() {
+      PlannedMorsel planned = peekMorsel(0, false);
+      EntrySpec spec = planned == null ? null : planned.missingCopy();
+      if (planned == null || spec == null) {
+        return null;
+      }
+      next = null;
+      List<TableColumn> sources = List.copyOf(spec.columns());
+      int firstUnusedId = columnsBySource.values().stream().mapToInt(Column::id).max().orElseThrow() + 1;
+      List<PlanNode.ScanColumn> columns = new ArrayList<>();
+      for (TableColumn source : sources) {
+        Column unused = new Column(firstUnusedId + columns.size(), source.name(), source.type());
+        columns.add(new PlanNode.ScanColumn(columnsBySource.getOrDefault(source, unused), source));
+      }
+      PlanNode.TableScan copyScan =
+          new PlanNode.TableScan(
+              scan.scanId(), scan.source(), columns, filter, columns.stream().map(PlanNode.ScanColumn::column).toList(), false);
+      Expression otherConjuncts =
+          Expressions.combineConjuncts(
+              Expressions.splitConjuncts(scan.filter()).stream().filter(conjunct -> !BucketFilter.isBucketFilter(conjunct)).toList());
+      return new Pipeline(
+          new Pipeline(
+              scanFactory.apply(copyScan, MorselSource.ofSplits(List.of(planned.morsel().split()))),
+              new CopyRecorder(spec, sources, context)),
+          new FilterProjectOperator(
+              copyScan.outputs(), otherConjuncts, List.<Expression>copyOf(scan.outputs()), context.getEvaluationContext()));
+    }
+  }
+
+  /** Passes on the rows of one copy, and stores them if they are complete and fit the memory. */
+  private final class CopyRecorder extends TransformOperator {
+    private final EntrySpec spec;
+    private final OperatorContext context;
+    private final MemoryReservation reservation;
+    private final List<ByteSink> parts = new ArrayList<>();
+    private @Nullable CopyEncoder encoder;
+
+    CopyRecorder(EntrySpec spec, List<TableColumn> columns, OperatorContext context) {
+      this.spec = spec;
+      this.context = context;
+      encoder = new CopyEncoder(columns);
+      reservation = context.createReservation();
+    }
+
+    @Override
+    protected RowBatch transformBatch(RowBatch batch) {
+      releaseInput();
+      CopyEncoder current = encoder;
+      if (current != null) {
+        try {
+          current.appendBatch(batch);
+          parts.addAll(current.takeOutput());
+          if (!reservation.tryResize(current.getRetainedBytes() + parts.stream().mapToLong(ByteSink::getSize).sum())) {
+            discardCopy();
+          }
+        } catch (QueryException _) {
+          // A file of another writer can have a value that this one refuses.
+          discardCopy();
+        }
+      }
+      return batch;
+    }
+
+    private void discardCopy() {
+      encoder = null;
+      parts.clear();
+    }
+
+    @Override
+    public void close() {
+      try (reservation) {
+        CopyEncoder current = encoder;
+        if (current != null && isFinished()) {
+          current.finishNextPart();
+          parts.addAll(current.takeOutput());
+          builds.storeEncodedEntry(
+              new DerivedMessage.BuildEntry(spec, spec.source().rowCount(), GAIN_RATIO, context.getEvaluationContext()), List.copyOf(parts));
+        }
+        discardCopy();
+      }
     }
   }
 }

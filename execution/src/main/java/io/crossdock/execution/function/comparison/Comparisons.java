@@ -56,7 +56,7 @@ public final class Comparisons {
 
   /** Returns the kernel that tests its argument of {@code type} for being one of the values. */
   public static BoundKernel bindInList(DataType type, List<ScalarValue> values) {
-    return new BoundKernel(new InListKernel(type, values), TRAITS);
+    return new BoundKernel(InListKernel.ofList(type, values), TRAITS);
   }
 
   /** Writes whether each pair of rows is equal, or both are NULL. */

@@ -1,5 +1,7 @@
 package io.crossdock.execution.function.comparison;
 
+import java.util.Map;
+import com.google.common.cache.CacheBuilder;
 import static io.crossdock.execution.function.kernel.Kernels.resetBooleans;
 import static io.crossdock.vector.Decimals.getLow;
 
@@ -27,6 +29,19 @@ final class InListKernel implements Kernel {
   private static final int FILTER_BITS_PER_SLOT = 8;
   private static final int MAX_FILTER_BIT_COUNT = 1 << 26;
 
+  private static final int MIN_SHARED_COUNT = 4096;
+  private static final int MAX_SHARED_KERNEL_COUNT = 4;
+
+  /** By the identity of their list. */
+  private static final Map<List<ScalarValue>, InListKernel> SHARED_KERNELS =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .weakKeys()
+          .softValues()
+          .maximumSize(MAX_SHARED_KERNEL_COUNT)
+          .<List<ScalarValue>, InListKernel>build()
+          .asMap();
+
   private final FlatVector values;
   private final boolean hasNull;
   // A slot holds an index into values plus 1, or 0 if it is empty.
@@ -44,7 +59,27 @@ final class InListKernel implements Kernel {
 
   private int[] candidates = new int[0];
 
-  InListKernel(DataType type, List<ScalarValue> list) {
+  /** The scans of one stage, of which each split can have its own, share the tables of a long list. */
+  static InListKernel ofList(DataType type, List<ScalarValue> list) {
+    if (list.size() < MIN_SHARED_COUNT) {
+      return new InListKernel(type, list);
+    }
+    InListKernel shared = SHARED_KERNELS.computeIfAbsent(list, _ -> new InListKernel(type, list));
+    return shared.values.getType().equals(type) ? new InListKernel(shared) : new InListKernel(type, list);
+  }
+
+  private InListKernel(InListKernel shared) {
+    values = shared.values;
+    hasNull = shared.hasNull;
+    slots = shared.slots;
+    slotWords = shared.slotWords;
+    isWordExact = shared.isWordExact;
+    members = shared.members;
+    minValue = shared.minValue;
+    filter = shared.filter;
+  }
+
+  private InListKernel(DataType type, List<ScalarValue> list) {
     this(toVector(type, list), 0, list.size());
     if (isWordExact) {
       long[] sorted = new long[list.size()];
