@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -155,7 +156,8 @@ final class Workload implements AutoCloseable {
   }
 
   /** Creates the tables and streams, and starts the clients. No fault may precede its return. */
-  void startClients() throws InterruptedException, TimeoutException {
+  void startClients(Function<StreamOutput, String> createSqlFormatter)
+      throws InterruptedException, TimeoutException {
     try (RecordingClient client = createClient()) {
       Stream.of(
               BatchStatements.SETUP_STATEMENTS.stream(),
@@ -163,7 +165,7 @@ final class Workload implements AutoCloseable {
               Stream.of("CREATE USER $reader PASSWORD '" + passwordSuffix + "'"),
               StreamOutput.listSetupStatements(bootstrapServers, topic.getName()).stream(),
               Stream.of(SinkConsumer.formatCreateSql(bootstrapServers, sinkTopic.getName())),
-              Stream.of(StreamOutput.values()).map(StreamOutput::getCreateSql))
+              Stream.of(StreamOutput.values()).map(createSqlFormatter))
           .flatMap(statements -> statements)
           .forEach(sql -> requireSuccess(client.executeSql(Kind.SETUP, "", sql)));
       requireSuccess(client.executeSql(Kind.REWRITE, 0, RewriteStatements.formatInsert(0)));

@@ -8,6 +8,7 @@ import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.protocol.stream.StagingMessages.StageFiles;
 import io.crossdock.rpc.NodeAddress;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +134,9 @@ public sealed interface StreamCommand {
       long publishedId,
       List<MessageBatch> batches)
       implements StreamCommand {}
+
+  /** No log entry needs the worker's staged batches below {@code count}, nor their copies. */
+  record ReleaseBatches(JobEpoch job, long count) implements StreamCommand {}
 
   /**
    * Stops the tasks of this and every earlier epoch.

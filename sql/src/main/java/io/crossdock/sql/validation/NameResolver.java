@@ -8,6 +8,7 @@ import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.ScalarFunctionQuery;
 import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.validation.FromColumns.VisibleColumn;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -174,6 +175,10 @@ final class NameResolver {
         return accessFields(column, names.subList(columnIndex + 1, names.size()));
       }
     }
+    SqlNode foreignColumn = names.size() > 3 ? findForeignColumn(names) : null;
+    if (foreignColumn != null) {
+      return accessFields(foreignColumn, names.subList(4, names.size()));
+    }
     String name = names.getFirst();
     SqlNode column = findUnqualifiedColumn(name);
     if (column != null) {
@@ -253,6 +258,17 @@ final class NameResolver {
 
   boolean isLocalItem(SqlValidatorNamespace item) {
     return scope instanceof ListScope list && list.getChildren().contains(item);
+  }
+
+  /** {@code names} start with a catalog, a schema, a table and a column. */
+  private @Nullable SqlNode findForeignColumn(List<String> names) {
+    Resolve item = findItem(scope, getQualifier(names, 3));
+    return item != null
+            && QueryValidator.findReference(item.namespace)
+                instanceof TableReference.Foreign foreign
+            && foreign.name().catalog().equals(names.getFirst())
+        ? findColumn(item.namespace, names.get(3))
+        : null;
   }
 
   /**

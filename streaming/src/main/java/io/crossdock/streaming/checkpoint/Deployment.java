@@ -10,6 +10,7 @@ import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.Replay;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.CpuShare;
@@ -198,7 +199,7 @@ record Deployment(
     Map<String, SourceOffsets> offsets =
         Maps.toMap(
             spec.sourceIds(),
-            sourceId -> StreamCatalog.getOffsets(snapshot, output.getInput(sourceId)));
+            sourceId -> Replay.getStartOffsets(snapshot, spec.jobId(), output.getInput(sourceId)));
     List<StreamCommand.OutputState> states = new ArrayList<>();
     for (int i = 0; i < workers.size(); i++) {
       int workerIndex = i;

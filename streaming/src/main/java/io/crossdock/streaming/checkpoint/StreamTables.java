@@ -14,9 +14,8 @@ import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
 import io.crossdock.vector.QueryException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The table operations of a coordinator. Thread-safe. They block, and make nothing visible. */
@@ -57,13 +56,14 @@ public interface StreamTables {
   void preparePacked(String packLocation, Consumer<StreamTables> preparation);
 
   /**
-   * Like {@link #preparePacked}, but passes the files to {@code stager} as a batch. If its future
-   * fails, they are written to the blob store.
+   * Runs {@code preparation} with tables whose new metadata files are staged. {@code stager} gets
+   * them as a batch, and returns false if they must be written to the store instead.
    */
   void prepareStaged(
       String bufferName,
+      String holderKey,
       Consumer<StreamTables> preparation,
-      Function<byte[], CompletableFuture<?>> stager);
+      Predicate<byte[]> stager);
 
   /**
    * Returns the location of a version without rows, whose snapshots still have the removed files.

@@ -2,14 +2,20 @@ package io.crossdock.worker.stream;
 
 import com.google.common.collect.Sets;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StagingMessages.StageFiles;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.rpc.Connection;
 import io.crossdock.worker.context.WorkerContext;
+import io.crossdock.worker.staging.BatchHolder;
+import io.crossdock.worker.staging.FileStager;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs the tasks that stream coordinators deploy on this worker, in the newest epoch of each job.
@@ -17,13 +23,15 @@ import java.util.Set;
  */
 public final class StreamWorker implements AutoCloseable {
   private final WorkerContext context;
+  private final BatchHolder holder;
   private final StateBudget budget;
   private final Map<String, DeployedJob> jobs = new HashMap<>();
   private final Map<String, Long> minimumEpochs = new HashMap<>();
   private final Set<Connection> watchedConnections = new HashSet<>();
 
   /** Registers the handler of stream commands with the transport. */
-  public StreamWorker(WorkerContext context) {
+  public StreamWorker(WorkerContext context, BatchHolder holder) {
+    this.holder = holder;
     this.context = context;
     budget = new StateBudget(context.memoryPool());
     context
@@ -31,6 +39,19 @@ public final class StreamWorker implements AutoCloseable {
         .registerHandler(
             StreamCommand.class,
             (command, origin) -> handleCommand(command, origin.getConnection()));
+    context
+        .transport()
+        .registerHandler(
+            StageFiles.class,
+            (request, origin) ->
+                BatchHolder.sendReply(
+                    origin,
+                    findStager(request.job())
+                        .map(stager -> stager.stageFiles(origin.getPayload()))
+                        .orElseGet(() ->
+                            CompletableFuture.failedFuture(
+                                new IOException(
+                                    "the epoch %s has ended".formatted(request.job()))))));
   }
 
   public synchronized boolean hasTasks() {
@@ -80,7 +101,8 @@ public final class StreamWorker implements AutoCloseable {
           stopJob(job.jobId());
         }
         jobs.computeIfAbsent(
-                job.jobId(), _ -> new DeployedJob(context, start.deployments().getFirst(), master))
+                job.jobId(),
+                _ -> new DeployedJob(context, holder, start.deployments().getFirst(), master))
             .startDeployments(start.deployments(), budget);
         if (watchedConnections.add(master)) {
           master.getCloseFuture().thenRun(() -> removeMaster(master));
@@ -97,8 +119,16 @@ public final class StreamWorker implements AutoCloseable {
           deployed
               .findDeployment(compaction.deploymentNumber())
               .ifPresent(deployment -> deployment.startCompaction(compaction));
+      case StreamCommand.ReleaseBatches release ->
+          findStager(job).ifPresent(stager -> stager.releaseBatches(release.count()));
       default -> {}
     }
+  }
+
+  private synchronized Optional<FileStager> findStager(JobEpoch epoch) {
+    return Optional.ofNullable(jobs.get(epoch.jobId()))
+        .filter(job -> job.getEpoch().equals(epoch))
+        .map(DeployedJob::getStager);
   }
 
   private synchronized void removeMaster(Connection master) {

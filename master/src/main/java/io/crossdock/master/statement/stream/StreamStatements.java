@@ -20,6 +20,7 @@ import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.OutputCounters;
 import io.crossdock.metastore.stream.PlanDefect;
+import io.crossdock.metastore.stream.Replay;
 import io.crossdock.metastore.stream.Rescale;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
@@ -28,6 +29,7 @@ import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.UploadGuard;
 import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
@@ -288,6 +290,8 @@ final class StreamStatements {
 
   private void removeJob(String jobId) {
     StreamCatalog.discardUncommittedPacks(transaction, jobId);
+    Replay.removeReplay(transaction, jobId);
+    UploadGuard.setGuarded(transaction, jobId, false);
     transaction.remove(StreamCatalog.PROGRESS, jobId);
     transaction.remove(JobLease.KEYSPACE, jobId);
   }
