@@ -1,16 +1,15 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.execution.operator.OperatorContext;
-import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.execution.operator.MorselSource;
-import io.crossdock.plan.EvaluationContext;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.IoClass;
 import java.io.IOException;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the file of a sorted copy. A read can wait for another worker. */
 public interface CopyOpener {

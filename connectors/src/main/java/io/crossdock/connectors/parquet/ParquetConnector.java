@@ -97,12 +97,18 @@ public final class ParquetConnector implements Connector {
       OperatorContext context) {
     SourceOperator copies =
         copyOpener.tryScanFilteredCopies(
-            scan, morsels, (node, input) -> createFileScan(node, input, List.of(), context), context);
+            scan,
+            morsels,
+            (node, input) -> createFileScan(node, input, List.of(), context),
+            context);
     return copies != null ? copies : createFileScan(scan, morsels, runtimeFilters, context);
   }
 
   private SourceOperator createFileScan(
-      PlanNode.TableScan scan, MorselSource morsels, List<RuntimeFilter> runtimeFilters, OperatorContext context) {
+      PlanNode.TableScan scan,
+      MorselSource morsels,
+      List<RuntimeFilter> runtimeFilters,
+      OperatorContext context) {
     ScanOperator.Settings settings =
         new ScanOperator.Settings(getMinRequestCount(context), maxReadAheadBytes);
     return new ScanOperator(

@@ -1,12 +1,12 @@
 package io.crossdock.worker.derived;
 
-import io.crossdock.vector.encoding.ByteSink;
-import io.crossdock.storage.IoClass;
-import io.crossdock.protocol.derived.EntryReport;
 import com.google.common.cache.CacheBuilder;
 import io.crossdock.protocol.derived.DerivedMessage.BuildEntry;
+import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.protocol.derived.EntrySpec;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.IoClass;
+import io.crossdock.vector.encoding.ByteSink;
 import io.crossdock.worker.context.WorkerContext;
 import java.io.IOException;
 import java.time.Duration;
@@ -130,7 +130,10 @@ final class BuildQueue {
         file -> {
           file.appendParts(parts);
           return new StoredEntry.FileEntry(
-              new EntryReport.Entry(file.getId(), request.spec(), sizeBytes), file, null, request.gainRatio());
+              new EntryReport.Entry(file.getId(), request.spec(), sizeBytes),
+              file,
+              null,
+              request.gainRatio());
         };
     worker
         .ioScheduler()
@@ -141,11 +144,14 @@ final class BuildQueue {
         });
   }
 
-  private void storeEntry(BuildEntry request, long estimatedBytes, EntryWriter writer) throws IOException {
+  private void storeEntry(BuildEntry request, long estimatedBytes, EntryWriter writer)
+      throws IOException {
     EntryFile file = new EntryFile(store.createPath());
     boolean isStored = false;
     try {
-      isStored = store.freeSpace(estimatedBytes, request.gainRatio()) && commitBuild(request, writer.writeEntry(file));
+      isStored =
+          store.freeSpace(estimatedBytes, request.gainRatio())
+              && commitBuild(request, writer.writeEntry(file));
     } finally {
       if (!isStored) {
         file.deleteFile();

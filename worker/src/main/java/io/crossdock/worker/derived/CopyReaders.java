@@ -1,15 +1,13 @@
 package io.crossdock.worker.derived;
 
-import io.crossdock.execution.operator.OperatorContext;
-import java.util.function.BiFunction;
-import io.crossdock.execution.operator.SourceOperator;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.exchange.Lanes;
 import io.crossdock.execution.operator.MorselSource;
-import io.crossdock.plan.EvaluationContext;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.SplitHint;
 import io.crossdock.protocol.derived.DerivedMessage.ReadEntry;
@@ -25,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,33 +1,23 @@
 package io.crossdock.worker.derived;
 
-import io.crossdock.execution.operator.FilterProjectOperator;
-import io.crossdock.execution.operator.SourceOperator;
-import io.crossdock.execution.operator.TransformOperator;
-import io.crossdock.plan.Expressions;
-import io.crossdock.execution.operator.OperatorContext;
-import io.crossdock.vector.memory.MemoryReservation;
-import io.crossdock.execution.operator.SequentialSource;
-import io.crossdock.vector.QueryException;
-import java.util.HashSet;
-import io.crossdock.execution.operator.Pipeline;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.vector.encoding.ByteSink;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.execution.operator.ConcurrentSources;
-import java.util.function.BiFunction;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.crossdock.execution.operator.ConcurrentSources;
+import io.crossdock.execution.operator.FilterProjectOperator;
 import io.crossdock.execution.operator.MorselSource;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.ScanMorsel;
+import io.crossdock.execution.operator.SequentialSource;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.operator.TransformOperator;
 import io.crossdock.plan.BucketFilter;
 import io.crossdock.plan.Column;
-import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.SplitHint;
@@ -38,13 +28,20 @@ import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.encoding.ByteSink;
+import io.crossdock.vector.memory.MemoryReservation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the splits of a scan with a {@link BucketFilter} by local copies of their passing rows,
@@ -57,7 +54,6 @@ final class FilteredCopies {
 
   /** A smaller split is a few pages, which a scan reads as fast as a copy. */
   private static final long MIN_ROW_COUNT = 8192;
-
 
   private static final Counter HIT_COUNT = Counter.forName("filtered_copy_hit_count");
 
@@ -173,7 +169,8 @@ final class FilteredCopies {
               digest);
       StoredEntry.FileEntry copy = store.findFilteredCopy(spec);
       if (copy == null || !copy.getSpec().coversSpec(spec)) {
-        return new PlannedMorsel(morsel, copy == null ? spec : addStoredColumns(spec, copy.getSpec()));
+        return new PlannedMorsel(
+            morsel, copy == null ? spec : addStoredColumns(spec, copy.getSpec()));
       }
       HIT_COUNT.add(1);
       SplitHint hint =
@@ -183,7 +180,8 @@ final class FilteredCopies {
                   copy.getId(),
                   split.path(),
                   copy.getSizeBytes()));
-      return new PlannedMorsel(new ScanMorsel(new Split.File(split.withHint(hint, split.rowCount())), 0, 1), null);
+      return new PlannedMorsel(
+          new ScanMorsel(new Split.File(split.withHint(hint, split.rowCount())), 0, 1), null);
     }
 
     /** Keeps the columns of earlier scans, unless their name or type has changed. */
@@ -191,14 +189,17 @@ final class FilteredCopies {
       Set<TableColumn> columns = new HashSet<>(spec.columns());
       for (TableColumn column : stored.columns()) {
         if (spec.columns().stream()
-            .noneMatch(other -> other.fieldId() == column.fieldId() || other.name().equals(column.name()))) {
+            .noneMatch(other ->
+                other.fieldId() == column.fieldId() || other.name().equals(column.name()))) {
           columns.add(column);
         }
       }
       return spec.withColumns(columns);
     }
 
-    /** Returns null unless the next morsel lacks its copy. The other conjuncts follow the encoder. */
+    /**
+     * Returns null unless the next morsel lacks its copy. The other conjuncts follow the encoder.
+     */
     private @Nullable SourceOperator openStoringScan() {
       PlannedMorsel planned = peekMorsel(0, false);
       EntrySpec spec = planned == null ? null : planned.missingCopy();
@@ -207,7 +208,8 @@ final class FilteredCopies {
       }
       next = null;
       List<TableColumn> sources = List.copyOf(spec.columns());
-      int firstUnusedId = columnsBySource.values().stream().mapToInt(Column::id).max().orElseThrow() + 1;
+      int firstUnusedId =
+          columnsBySource.values().stream().mapToInt(Column::id).max().orElseThrow() + 1;
       List<PlanNode.ScanColumn> columns = new ArrayList<>();
       for (TableColumn source : sources) {
         Column unused = new Column(firstUnusedId + columns.size(), source.name(), source.type());
@@ -215,16 +217,26 @@ final class FilteredCopies {
       }
       PlanNode.TableScan copyScan =
           new PlanNode.TableScan(
-              scan.scanId(), scan.source(), columns, filter, columns.stream().map(PlanNode.ScanColumn::column).toList(), false);
+              scan.scanId(),
+              scan.source(),
+              columns,
+              filter,
+              columns.stream().map(PlanNode.ScanColumn::column).toList(),
+              false);
       Expression otherConjuncts =
           Expressions.combineConjuncts(
-              Expressions.splitConjuncts(scan.filter()).stream().filter(conjunct -> !BucketFilter.isBucketFilter(conjunct)).toList());
+              Expressions.splitConjuncts(scan.filter()).stream()
+                  .filter(conjunct -> !BucketFilter.isBucketFilter(conjunct))
+                  .toList());
       return new Pipeline(
           new Pipeline(
               scanFactory.apply(copyScan, MorselSource.ofSplits(List.of(planned.morsel().split()))),
               new CopyRecorder(spec, sources, context)),
           new FilterProjectOperator(
-              copyScan.outputs(), otherConjuncts, List.<Expression>copyOf(scan.outputs()), context.getEvaluationContext()));
+              copyScan.outputs(),
+              otherConjuncts,
+              List.<Expression>copyOf(scan.outputs()),
+              context.getEvaluationContext()));
     }
   }
 
@@ -251,7 +263,8 @@ final class FilteredCopies {
         try {
           current.appendBatch(batch);
           parts.addAll(current.takeOutput());
-          if (!reservation.tryResize(current.getRetainedBytes() + parts.stream().mapToLong(ByteSink::getSize).sum())) {
+          if (!reservation.tryResize(
+              current.getRetainedBytes() + parts.stream().mapToLong(ByteSink::getSize).sum())) {
             discardCopy();
           }
         } catch (QueryException _) {
@@ -275,7 +288,9 @@ final class FilteredCopies {
           current.finishNextPart();
           parts.addAll(current.takeOutput());
           builds.storeEncodedEntry(
-              new DerivedMessage.BuildEntry(spec, spec.source().rowCount(), GAIN_RATIO, context.getEvaluationContext()), List.copyOf(parts));
+              new DerivedMessage.BuildEntry(
+                  spec, spec.source().rowCount(), GAIN_RATIO, context.getEvaluationContext()),
+              List.copyOf(parts));
         }
         discardCopy();
       }

@@ -1,10 +1,9 @@
 package io.crossdock.execution.function.comparison;
 
-import java.util.Map;
-import com.google.common.cache.CacheBuilder;
 import static io.crossdock.execution.function.kernel.Kernels.resetBooleans;
 import static io.crossdock.vector.Decimals.getLow;
 
+import com.google.common.cache.CacheBuilder;
 import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -16,6 +15,7 @@ import io.crossdock.vector.VectorHasher;
 import io.crossdock.vector.memory.HeapGuard;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +59,17 @@ final class InListKernel implements Kernel {
 
   private int[] candidates = new int[0];
 
-  /** The scans of one stage, of which each split can have its own, share the tables of a long list. */
+  /**
+   * The scans of one stage, of which each split can have its own, share the tables of a long list.
+   */
   static InListKernel ofList(DataType type, List<ScalarValue> list) {
     if (list.size() < MIN_SHARED_COUNT) {
       return new InListKernel(type, list);
     }
     InListKernel shared = SHARED_KERNELS.computeIfAbsent(list, _ -> new InListKernel(type, list));
-    return shared.values.getType().equals(type) ? new InListKernel(shared) : new InListKernel(type, list);
+    return shared.values.getType().equals(type)
+        ? new InListKernel(shared)
+        : new InListKernel(type, list);
   }
 
   private InListKernel(InListKernel shared) {
