@@ -11,10 +11,19 @@ public final class BlobLocations {
 
   private BlobLocations() {}
 
-  /** Returns a view of the values whose locations start with {@code prefix}. */
-  public static <T> Collection<T> selectValuesBelow(
-      NavigableMap<String, T> valuesByLocation, String prefix) {
-    return valuesByLocation.subMap(prefix, prefix + Character.MAX_VALUE).values();
+  /** Returns the values at {@code location}, and those in the directory of that name. */
+  public static <T> Stream<T> streamCoveredValues(
+      NavigableMap<String, ? extends Collection<T>> valuesByLocation, String location) {
+    return Stream.concat(
+        Stream.ofNullable(valuesByLocation.get(location)).flatMap(Collection::stream),
+        streamPrefixedValues(valuesByLocation, location + "/"));
+  }
+
+  /** Returns the values whose locations start with {@code prefix}. */
+  public static <T> Stream<T> streamPrefixedValues(
+      NavigableMap<String, ? extends Collection<T>> valuesByLocation, String prefix) {
+    return valuesByLocation.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+        .flatMap(Collection::stream);
   }
 
   /** Returns {@code location}, and then each directory above it, without a trailing slash. */

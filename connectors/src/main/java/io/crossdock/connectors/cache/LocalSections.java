@@ -20,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -419,16 +418,9 @@ final class LocalSections {
   /** Evicts the deleted object at {@code location}, or all objects below it. */
   synchronized void evictLocation(String location) {
     deletedLocations.put(location, true);
-    Stream.concat(
-            sectionsByLocation.getOrDefault(location, List.of()).stream(),
-            streamSectionsBelow(location + "/"))
+    BlobLocations.streamCoveredValues(sectionsByLocation, location)
         .toList()
         .forEach(this::removeSection);
-  }
-
-  private Stream<StoredSection> streamSectionsBelow(String prefix) {
-    return BlobLocations.selectValuesBelow(sectionsByLocation, prefix).stream()
-        .flatMap(Collection::stream);
   }
 
   private boolean isDeleted(Blob blob) {
@@ -497,7 +489,7 @@ final class LocalSections {
   }
 
   synchronized List<Section> listObjects() {
-    return streamSectionsBelow(Blob.DERIVED_PREFIX)
+    return BlobLocations.streamPrefixedValues(sectionsByLocation, Blob.DERIVED_PREFIX)
         .filter(StoredSection::isCompleteObject)
         .map(stored -> stored.section)
         .toList();

@@ -259,10 +259,7 @@ public final class FileCache {
       removeKeys(FileKey.class::isInstance);
     }
     for (String location : files.locations()) {
-      Stream.concat(
-              Stream.ofNullable(entriesByLocation.get(location)),
-              BlobLocations.selectValuesBelow(entriesByLocation, location + "/").stream())
-          .flatMap(Set::stream)
+      BlobLocations.streamCoveredValues(entriesByLocation, location)
           .toList()
           .forEach(this::removeEntry);
     }

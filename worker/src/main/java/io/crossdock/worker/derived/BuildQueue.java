@@ -104,8 +104,7 @@ final class BuildQueue {
   }
 
   private void runBuild(BuildEntry request) throws IOException {
-    // This check visits every entry, which would delay the network thread of addRequest.
-    if (store.listEntries(StoredEntry.FileEntry.class).stream()
+    if (store.listEntriesOfFile(request.spec().source().path()).stream()
         .anyMatch(entry -> entry.getSpec().coversSpec(request.spec()))) {
       return;
     }
@@ -128,7 +127,7 @@ final class BuildQueue {
     if (!running.remove(request)) {
       return false;
     }
-    store.listEntries(StoredEntry.FileEntry.class).stream()
+    store.listEntriesOfFile(entry.getSpec().source().path()).stream()
         .filter(other -> entry.getSpec().coversSpec(other.getSpec()))
         .forEach(store::markReplaced);
     store.addEntry(entry);

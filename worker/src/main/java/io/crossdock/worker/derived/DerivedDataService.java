@@ -134,10 +134,10 @@ public final class DerivedDataService implements AutoCloseable {
     ioScheduler.run(
         IoClass.BATCH,
         () -> {
-          store.deleteEntries(entry ->
-              entry instanceof StoredEntry.FileEntry stored
-                  ? isDeleted.test(stored.getSpec().source().path())
-                  : message.isIncomplete());
+          if (message.isIncomplete()) {
+            store.deleteEntries(_ -> true);
+          }
+          locations.forEach(store::deleteEntriesOfFiles);
           List<String> copies = readers.listReadCopies(isDeleted);
           if (!copies.isEmpty()) {
             connectors.evictFiles(new DeletedFiles(Set.copyOf(copies), false));

@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import io.crossdock.storage.BlobLocations;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,6 +64,10 @@ public final class EntryStore {
       this.entry = entry;
     }
 
+    String getSourcePath() {
+      return entry instanceof StoredEntry.FileEntry stored ? stored.getSpec().source().path() : "";
+    }
+
     long getIdleNanos() {
       return ticker.read() - lastUseNanos;
     }
@@ -85,6 +92,10 @@ public final class EntryStore {
   /** The newest filtered copy of each spec without its columns. */
   private final Map<EntrySpec, StoredEntry.FileEntry> filteredCopies = new ConcurrentHashMap<>();
 
+  /** Builds and deleted files visit only their own entries. Guarded by itself. */
+  private final NavigableMap<String, Set<Slot>> slotsBySourcePath = new TreeMap<>();
+
+  private final AtomicLong storedBytes = new AtomicLong();
   private final AtomicLong version = new AtomicLong();
 
   /** Deletes the entries of an earlier process, whose source files may have been erased since. */
@@ -102,14 +113,20 @@ public final class EntryStore {
   }
 
   void addEntry(StoredEntry entry) {
-    Slot previous = slotsById.put(entry.getId(), new Slot(entry));
+    Slot slot = new Slot(entry);
+    Slot previous;
+    synchronized (slotsBySourcePath) {
+      previous = slotsById.put(entry.getId(), slot);
+      slotsBySourcePath.computeIfAbsent(slot.getSourcePath(), _ -> new HashSet<>()).add(slot);
+    }
+    storedBytes.addAndGet(entry.getSizeBytes());
     if (entry instanceof StoredEntry.FileEntry copy && copy.isFilteredCopy()) {
       filteredCopies.put(copy.getSpec().withColumns(Set.of()), copy);
     }
     version.incrementAndGet();
     WRITTEN_BYTES.add(entry.getSizeBytes());
     if (previous != null) {
-      deleteFile(previous.entry);
+      releaseSlot(previous);
     }
   }
 
@@ -134,6 +151,16 @@ public final class EntryStore {
         .filter(slot -> !slot.isReplaced && type.isInstance(slot.entry))
         .map(slot -> type.cast(slot.entry))
         .toList();
+  }
+
+  /** Returns the entries that were built from the file at {@code path}, without replaced ones. */
+  List<StoredEntry.FileEntry> listEntriesOfFile(String path) {
+    synchronized (slotsBySourcePath) {
+      return slotsBySourcePath.getOrDefault(path, Set.of()).stream()
+          .filter(slot -> !slot.isReplaced)
+          .map(slot -> (StoredEntry.FileEntry) slot.entry)
+          .toList();
+    }
   }
 
   /** Returns a number that increases after each change of {@link #listEntries}. */
@@ -192,7 +219,7 @@ public final class EntryStore {
 
   /** {@code share} applies to the space that shuffles, checkpoints and others leave. */
   private long getAvailableBytes(double share) {
-    long usedBytes = slotsById.values().stream().mapToLong(slot -> slot.entry.getSizeBytes()).sum();
+    long usedBytes = storedBytes.get();
     long freeBytes =
         directory.toFile().getParentFile().getUsableSpace() + reclaimableBytes.getAsLong();
     return Math.min(limitBytes, (long) (share * (freeBytes + usedBytes))) - usedBytes;
@@ -222,24 +249,40 @@ public final class EntryStore {
     deleteSlots(slot -> isDeleted.test(slot.entry));
   }
 
-  private void deleteSlots(Predicate<Slot> isDeleted) {
-    slotsById.forEach((id, slot) -> {
-      if (isDeleted.test(slot) && slotsById.remove(id, slot)) {
-        if (slot.entry instanceof StoredEntry.FileEntry copy) {
-          filteredCopies.remove(copy.getSpec().withColumns(Set.of()), copy);
-        }
-        version.incrementAndGet();
-        deleteFile(slot.entry);
-      }
-    });
+  /** Deletes the entries of the files at or below {@code location}. */
+  void deleteEntriesOfFiles(String location) {
+    List<Slot> slots;
+    synchronized (slotsBySourcePath) {
+      slots = BlobLocations.streamCoveredValues(slotsBySourcePath, location).toList();
+    }
+    slots.forEach(this::deleteSlot);
   }
 
-  private static void deleteFile(StoredEntry entry) {
-    DELETED_BYTES.add(entry.getSizeBytes());
+  private void deleteSlots(Predicate<Slot> isDeleted) {
+    slotsById.values().stream().filter(isDeleted).forEach(this::deleteSlot);
+  }
+
+  private void deleteSlot(Slot slot) {
+    if (slotsById.remove(slot.entry.getId(), slot)) {
+      if (slot.entry instanceof StoredEntry.FileEntry copy) {
+        filteredCopies.remove(copy.getSpec().withColumns(Set.of()), copy);
+      }
+      version.incrementAndGet();
+      releaseSlot(slot);
+    }
+  }
+
+  private void releaseSlot(Slot slot) {
+    synchronized (slotsBySourcePath) {
+      slotsBySourcePath.computeIfPresent(
+          slot.getSourcePath(), (_, slots) -> slots.remove(slot) && slots.isEmpty() ? null : slots);
+    }
+    storedBytes.addAndGet(-slot.entry.getSizeBytes());
+    DELETED_BYTES.add(slot.entry.getSizeBytes());
     try {
-      entry.deleteFile();
+      slot.entry.deleteFile();
     } catch (IOException failure) {
-      LOG.warn("Cannot delete the derived entry {}", entry.getId(), failure);
+      LOG.warn("Cannot delete the derived entry {}", slot.entry.getId(), failure);
     }
   }
 }
