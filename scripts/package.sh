@@ -10,7 +10,7 @@ rm -rf "$staging_directory"
 mkdir -p "$distribution_directory"
 # The manual links to the files of the second line.
 tar -cf - bin docs journal systemd CHANGELOG.md LICENSE README.md \
-  examples {bench,execution,parquet}/README.md {exchange,rpc}/src/main/java/io/crossdock/*/package-info.java |
+  examples {bench,parquet}/README.md {exchange,rpc}/src/main/java/io/crossdock/*/package-info.java |
   tar -xf - -C "$distribution_directory"
 
 for jar in "$build_directory"/*/*.jar; do
