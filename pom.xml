@@ -49,7 +49,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- scripts/test.sh runs the static analysis in another directory, beside the tests. -->
     <crossdock.buildDirectory>target</crossdock.buildDirectory>
-    <!-- With the default inlining limits, C2 takes 35 to 48% of a test JVM's CPU time; see journal/ci-time.md. -->
+    <!-- With the default inlining limits, C2 takes 35 to 48% of a test JVM's CPU time; see journal/ci-cpu-time.md. -->
     <crossdock.testJvmOptions>-XX:FreqInlineSize=50 -XX:MaxInlineLevel=6 -XX:InlineSmallCode=1000</crossdock.testJvmOptions>
     <kafka.version>4.4.0</kafka.version>
     <!-- Disabled checks: vectors are mutable arrays by design, wire formats use ordinals, and

@@ -39,7 +39,7 @@ public final class TestCluster implements SqlEndpoint, AutoCloseable {
 
   /**
    * A test's node exits before full inlining has repaid its compilation time, and uses only a part
-   * of its heap; see journal/ci-time.md.
+   * of its heap; see journal/ci-cpu-time.md.
    */
   public static final List<String> SHORT_RUN_JVM_OPTIONS =
       List.of(
