@@ -52,6 +52,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -94,6 +95,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
       Math.clamp(Runtime.getRuntime().maxMemory() / 16, MAX_COMMAND_BYTES, 1 << 30);
 
   private final MasterConfig config;
+  private volatile Predicate<MetadataTransaction> commitGuard = _ -> true;
   private final Transport transport;
   private final MetadataStore store = new MetadataStore();
   private final DiskProbe diskProbe = new DiskProbe();
@@ -371,8 +373,19 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
         : CompletableFuture.completedFuture(new ReadState(currentTerm, null));
   }
 
+  /**
+   * {@code guard} precedes each commit, and can block and add reads and writes. Its result false
+   * counts as a conflict.
+   */
+  public void setCommitGuard(Predicate<MetadataTransaction> guard) {
+    commitGuard = guard;
+  }
+
   @Override
   public boolean commit(MetadataTransaction transaction) {
+    if (transaction.isGuarded() && !commitGuard.test(transaction)) {
+      return false;
+    }
     byte[] command = encodeEntry(transaction.buildCommand(UUID.randomUUID().toString()));
     return callLeader(leaderName -> appendCommand(leaderName, command))
             .filter(outcome -> outcome != MetadataCommand.Outcome.EXPIRED)

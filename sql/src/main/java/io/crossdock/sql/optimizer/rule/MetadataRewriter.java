@@ -12,6 +12,7 @@ import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.PlanNode.TopN;
 import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * to pass, and that excludes the other files by their bounds. See journal/shared-split-blocks.md.
  */
 public final class MetadataRewriter {
+  /** Counting fewer rows by a scan adds little to the fixed cost of a query. */
+  private static final long MIN_COUNTED_ROW_COUNT = 1 << 22;
+
   private final ScanPlanner scanPlanner;
 
   public MetadataRewriter(ScanPlanner scanPlanner) {
@@ -49,17 +53,27 @@ public final class MetadataRewriter {
     };
   }
 
-  /** Returns the scan that has the rows of {@code node}, if it reads many files. */
-  private @Nullable TableScan findLargeScan(PlanNode node) {
+  /**
+   * Returns the scan that has the rows of {@code node}, if it reads many files or, with {@code
+   * isOnlyCounted}, a table of many rows.
+   */
+  private @Nullable TableScan findLargeScan(PlanNode node, boolean isOnlyCounted) {
     return switch (node) {
-      case Project project -> findLargeScan(project.input());
-      case TableScan scan when scanPlanner.readsManyFiles(scan) -> scan;
+      case Project project -> findLargeScan(project.input(), isOnlyCounted);
+      case TableScan scan
+          when scanPlanner.readsManyFiles(scan) || (isOnlyCounted && hasManyRows(scan)) ->
+          scan;
       default -> null;
     };
   }
 
+  private boolean hasManyRows(TableScan scan) {
+    return scan.source() instanceof ScanSource.IcebergTable
+        && scanPlanner.getStatistics(scan.source()).rowCount() >= MIN_COUNTED_ROW_COUNT;
+  }
+
   private PlanNode rewriteTopN(TopN topN) {
-    TableScan scan = findLargeScan(topN.input());
+    TableScan scan = findLargeScan(topN.input(), false);
     SortKey key = topN.keys().getFirst();
     Expression condition =
         scan == null ? null : findCondition(topN.input(), scan, key, topN.count());
@@ -69,7 +83,9 @@ public final class MetadataRewriter {
   }
 
   private PlanNode rewriteAggregate(Aggregate aggregate) {
-    TableScan scan = findLargeScan(aggregate.input());
+    TableScan scan =
+        findLargeScan(
+            aggregate.input(), aggregate.calls().stream().allMatch(MetadataRewriter::isRowCount));
     if (scan == null || aggregate.calls().stream().anyMatch(call -> call.filter() != null)) {
       return aggregate;
     }
@@ -77,7 +93,7 @@ public final class MetadataRewriter {
     List<AggregateCall> extremes = new ArrayList<>();
     List<Expression> conditions = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
-      if (call.name().equals("count") && call.arguments().isEmpty()) {
+      if (isRowCount(call)) {
         OptionalLong rowCount = scanPlanner.findRowCount(scan);
         if (rowCount.isEmpty()) {
           return aggregate;
@@ -109,6 +125,10 @@ public final class MetadataRewriter {
             aggregate.input(),
             conditions.size() == 1 ? conditions.getFirst() : new Expression.Or(conditions));
     return new Project(new Aggregate(input, List.of(), extremes, aggregate.step()), outputs);
+  }
+
+  private static boolean isRowCount(AggregateCall call) {
+    return call.name().equals("count") && call.arguments().isEmpty();
   }
 
   /**
