@@ -185,4 +185,5 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Random scripts against PostgreSQL](random-scripts.md)
 - [Test tiers](test-tiers.md)
 - [The time of the test suite](ci-time.md)
+- [The CPU time of the test suite](ci-cpu-time.md)
 - [Fixes that wait for a run of the whole suite](pending-fixes.md)

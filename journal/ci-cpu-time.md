@@ -37,6 +37,8 @@ CPU seconds, including about 10 for Maven. *Inlining* is `-XX:FreqInlineSize=50 
 C2's time follows the size of a compilation unit, so less inlining saves most of what later compilation would, and hot loops still get C2. The Vector API forces its own inlining. Without profiles, a long simulation is 60% slower.
 The collector gained nothing by itself, and limits derived from the heap size would have changed, so G1 stays. Maven's own JVM has the same limits, because C2 was 40% of the static analysis; that gain was not measured.
 
+`--fast` then used about 3,900 CPU seconds instead of 5,500, and C2 in the tests of `master` 135 instead of 509. That run had a lower load, and fewer builds of projections.
+
 The limits have a cost: no test runs the workers' default inlining, except those that start nodes without `TestCluster`. The benchmarks do, and they check their results.
 
 ## Nodes of tests

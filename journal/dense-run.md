@@ -43,7 +43,7 @@ of any plan that shuffles `route_plans`.** On real machines, a disk of 125 MB/s 
 | Change | Evidence | Its own gain |
 | --- | --- | --- |
 | Background replicas get 4 MiB per second and core, small segments first | They were 1.4 times the shuffled bytes | 176 to 15 MB/s in the cluster. The kill reran 33 tasks instead of 21 |
-| [Admission](../docs/jobs.md#settings-and-admission) by disk space, across masters; replicas are evicted for jobs | 38 GB on disk; each master admitted two heavy queries, and more after 30 s | The run fits in 5 GB per worker. Not measured alone |
+| [Admission](../docs/admission.md) by disk space, across masters; replicas are evicted for jobs | 38 GB on disk; each master admitted two heavy queries, and more after 30 s | The run fits in 5 GB per worker. Not measured alone |
 | A dense key addresses its aggregate states | q15 missed the cache in the index and in the states, and overflowed into partitions | q15's tasks: 41 to 28 s. q09: 1.7 to 1.4 s. q13: 3.4 to 3.8 s |
 | `join_key_ranges` | The nightly join shuffled all plans for a tenth of their ids | 5.9 to 2.3 GB; 17.7 to 12.7 s |
 | Partitions of 32 MB, joined one at a time; one loop to find a key's page | Three cache misses per probe in tables of 10 million rows | q14's join stage: 8.0 to 6.3 s. The producers' second pass costs about as much, so the gain is memory: nothing spills |

@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks the test of an open bug, which the README lists under "Known issues". The test asserts the
+ * Marks the test of an open bug, which docs/known-issues.md lists. The test asserts the
  * correct behaviour, and runs like any other. It is reported as passed only if it fails in the
  * stated way, so a fix must remove the annotation.
  */

@@ -40,6 +40,6 @@ public final class ExpectedFailureExtension implements InvocationInterceptor {
       throw new AssertionError("the failure does not match " + failurePattern, failure);
     }
     throw new AssertionError(
-        "the test passes: remove @ExpectedFailure and the known issue in README.md");
+        "the test passes: remove @ExpectedFailure and its entry in docs/known-issues.md");
   }
 }
