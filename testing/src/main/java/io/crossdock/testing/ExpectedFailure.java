@@ -7,9 +7,9 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks the test of an open bug, which docs/known-issues.md lists. The test asserts the
- * correct behaviour, and runs like any other. It is reported as passed only if it fails in the
- * stated way, so a fix must remove the annotation.
+ * Marks the test of an open bug, which docs/known-issues.md lists. The test asserts the correct
+ * behaviour, and runs like any other. It is reported as passed only if it fails in the stated way,
+ * so a fix must remove the annotation.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
