@@ -96,8 +96,43 @@ A miss that no report explains shuffles the whole part, and the third miss all p
 
 The gains have not been measured.
 
+## A query on a projection laid out every file
+
+The stage that shuffles a part's missing buckets had tasks for all files, which it skipped if none was missing. It also computed one SHA-256 and two MD5 hashes per file.
+The ids are now kept with the table's split blocks, and a part's files get their tasks at its first miss, on the workers that are live then. A durable job still lays out all parts, for its adoption.
+
+| Master CPU time from the submission to the first tasks, ms | 8 workers, 720 files | 40; 3,600 | 200; 18,000 |
+| --- | ---: | ---: | ---: |
+| Before | 16 | 64 | 320 |
+| After | 5 | 11 | 23 |
+
+These are medians of the last 6 of 12 executions, for one table of 11 parts, with stub workers and only the first compiler. The two changes were not timed apart. The messages of 200 workers shrank from 1.5 to 0.19 MB.
+
+## Fixed tasks
+
+**Durable jobs.** A new master adopts outputs by their index in the saved layout, so claims would need the shards in every report and a new stored format. The simulation gave the most that they could gain,
+by running the nightly join's scan with claims. Mean seconds per run beside the freight mix, on 20 unequal workers and 6 seeds:
+
+| Nightly join | Healthy | One worker at 15% of the fastest | Tasks |
+| --- | ---: | ---: | ---: |
+| Fixed tasks, which only an idle worker takes over | 34.2 | 44.8 | 147 |
+| **Each task's splits also share their second replica, which may take it (kept)** | 32.2 | 38.6 | 363 |
+| Claims | 31.0 | 35.2 | 104 |
+
+The kept option has two thirds of the gain and changes no format. The simulation does not charge for the further segments, so groups below 2 million rows per core are not formed.
+
+**Shuffle readers.** Several waves of smaller tasks balance a stage as claims would, and cost the same requests. Simulated medians in seconds, for single queries on 40 unequal workers with checkpoints:
+
+| Tasks per worker | q10 | q15 | Requests of q10 |
+| --- | ---: | ---: | ---: |
+| **1 (kept)** | 3.06 | 5.40 | 1,400 |
+| 2 | 3.08 | 5.46 | 2,900 |
+| 4 | 2.85 | 5.45 | 5,300 |
+| 6 | 2.78 | 5.45 | 7,700 |
+
+The heavy query gains nothing, so this was removed again. A slow worker must still serve its own output to all readers, whoever runs them.
+
 ## Not done
 
-- Stages that read a shuffle have fixed tasks. Each further grant would cost a request to every producer, and most such tasks read less than one request's worth from each.
-- Durable jobs have fixed tasks, because a new master adopts outputs by their index in the saved layout.
+- Durable jobs and stages that read a shuffle have fixed tasks, for the reasons above.
 - So `PendingTasks` and `TaskDivider` remain. `Hedging` remains until a late read of a segment goes to the other replica by itself.

@@ -197,9 +197,19 @@ final class StageRun {
     if (copyInputs != null && buckets != null) {
       return copyInputs.listHolders(buckets);
     }
-    return needsCacheAffinity && task.preferredWorker != null
-        ? Set.of(task.preferredWorker)
-        : Set.of();
+    if (!needsCacheAffinity || task.preferredWorker == null) {
+      return Set.of();
+    }
+    String owner = task.preferredWorker;
+    List<@Nullable String> others =
+        task.input.splits().stream()
+            .<@Nullable String>map(split ->
+                workers.getPlacementMap().findReplica(getSplit(split).getPlacementHash(), name -> !name.equals(owner)))
+            .distinct()
+            .limit(2)
+            .toList();
+    String other = others.size() == 1 ? others.getFirst() : null;
+    return other == null  ? Set.of(owner) : Set.of(owner, other);
   }
 
   /** Includes the tasks that claims are still to create. */

@@ -1,5 +1,8 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.base.Strings;
+import java.util.TreeMap;
+import java.util.Collection;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.crossdock.metastore.job.StageLayout;
@@ -58,7 +61,7 @@ final class TaskSizer {
   private static final int MEMORY_EXPANSION_FACTOR = 8;
 
   private record SizedSplit(
-      SplitReference reference, long rowCount, @Nullable String preferredWorker) {}
+      SplitReference reference, long rowCount, long placementHash, @Nullable String preferredWorker) {}
 
   private final List<LiveWorker> workers;
   private final Set<String> workerNames;
@@ -158,7 +161,9 @@ final class TaskSizer {
     for (LiveWorker worker : workers) {
       List<SizedSplit> share = byWorker.get(Optional.of(worker.name()));
       if (share != null) {
-        shares.add(cutShare(share, worker.coreCount(), workloadClass, !isRemote));
+        Collection<List<SizedSplit>> groups =
+            isRemote && workloadClass == WorkloadClass.BATCH  ? groupByOtherReplica(share, worker) : List.of(share);
+        shares.add(groups.stream().flatMap(group -> cutShare(group, worker.coreCount(), workloadClass, !isRemote).stream()).toList());
       }
     }
     List<SizedSplit> unowned = byWorker.get(Optional.<String>empty());
@@ -176,6 +181,19 @@ final class TaskSizer {
       shares.removeIf(share -> share.size() == taskCount);
     }
     return new StageLayout(tasks.isEmpty() ? List.of(createTask(List.of(), 1)) : tasks);
+  }
+
+  /**
+   * Returns groups whose tasks one other worker can take without reading from a peer, unless they
+   * would be small. A batch job does not claim, so this is how its slow workers do less.
+   */
+  private Collection<List<SizedSplit>> groupByOtherReplica(List<SizedSplit> share, LiveWorker owner) {
+    Map<String, List<SizedSplit>> groups = new TreeMap<>();
+    for (SizedSplit split : share) {
+      String other = placement.findReplica(split.placementHash(), name -> !name.equals(owner.name()));
+      groups.computeIfAbsent(Strings.nullToEmpty(other), _ -> new ArrayList<>()).add(split);
+    }
+    return sumRows(share) / groups.size() >= owner.coreCount() * MAX_LAST_DRIVER_ROWS ? groups.values() : List.of(share);
   }
 
   static long getMaxTaskRows(WorkloadClass workloadClass, int driverCount) {
@@ -259,8 +277,7 @@ final class TaskSizer {
   private SizedSplit describeSplit(int scanId, int index, Split split) {
     return new SizedSplit(
         new SplitReference(scanId, index),
-        Math.max(1, split.estimateRowCount()),
-        split instanceof Split.File ? selectWorker(split.getPlacementHash()) : null);
+        Math.max(1, split.estimateRowCount()), split instanceof Split.File ? split.getPlacementHash() : 0, split instanceof Split.File ? selectWorker(split.getPlacementHash()) : null);
   }
 
   /** Returns the first available replica. Any worker can read a shard that has none. */

@@ -183,7 +183,7 @@ final class TimedCluster {
     return submitJob(model, WorkloadClass.INTERACTIVE, () -> {});
   }
 
-  /** Runs {@code model} as a batch job, back to back, and adds each run to {@code runs}. */
+  /** Runs {@code model} as a durable batch job, back to back, and adds each run to {@code runs}. */
   void repeatBatchJob(QueryModel model, List<TimedQuery> runs) {
     runs.add(submitJob(model, WorkloadClass.BATCH, () -> repeatBatchJob(model, runs)));
   }
@@ -231,9 +231,10 @@ final class TimedCluster {
     queries.put(jobId, query);
     runningQueryCount += workloadClass == WorkloadClass.INTERACTIVE ? 1 : 0;
     DistributedPlan plan = new DistributedPlan(stages, new EvaluationContext(0, 0, "UTC", "user"));
-    JobSpec spec =
+    JobSpec.Durability durability = workloadClass == WorkloadClass.BATCH ? new JobSpec.Durability(1, (_, _) -> CompletableFuture.completedFuture(true), Map.of(), Map.of()) : null;
+ JobSpec spec =
         new JobSpec(
-            jobId, workloadClass, new JobPlan(plan, Map.of(0, input), Map.of(), 1, 0), null);
+            jobId, workloadClass, new JobPlan(plan, Map.of(0, input), Map.of(), 1, 0), durability);
     long memoryBytes = partitionCount == 1 ? 0 : MEMORY_BYTES_PER_ROW * query.expectedRowCount;
     DemandQueue.Permit permit =
         admission.requestPermit(

@@ -121,6 +121,22 @@ final class TimedSimulationTest {
   }
 
   @Test
+  void busyReplicasTakeTheFixedTasksOfSlowWorker() {
+    double[] latencies = new double[2];
+    for (int run = 0; run < latencies.length; run++) {
+      TimedCluster cluster = new TimedCluster(21, 12, 1, 60_000_000, 1 << 20);
+      cluster.workers.getFirst().processorSpeed = run == 0 ? 1 : 0.2;
+      // The long job keeps every worker busy, so none takes a task whose splits it lacks.
+      cluster.repeatBatchJob(new QueryModel("long", 1, 5000, 0), new ArrayList<>());
+      List<TimedQuery> runs = new ArrayList<>();
+      cluster.repeatBatchJob(new QueryModel("measured", 1, 100, 0), runs);
+      cluster.events.runUntil(() -> runs.getFirst().isFinished(), 600);
+      latencies[run] = runs.getFirst().latency;
+    }
+    assertThat(latencies[1]).isLessThan(1.6 * latencies[0]);
+  }
+
+  @Test
   void secondScanSendsNoSplits() {
     TimedCluster cluster = new TimedCluster(19, 20, 8, ROWS_PER_CORE, ROWS_PER_SPLIT);
     cluster.measuresMaster = true;
