@@ -46,9 +46,6 @@ public final class CpuScheduler implements AutoCloseable {
    */
   private static final long TURN_NANOS = 20_000_000;
 
-  /** A query that has used less CPU time than this on the worker pauses batch tasks. */
-  private static final long SHORT_QUERY_NANOS = 100_000_000;
-
   /** In CPU time, so that contention for the cores adds no threads. */
   private static final long LONG_QUANTUM_NANOS = 1_000_000_000;
 
@@ -310,7 +307,7 @@ public final class CpuScheduler implements AutoCloseable {
   }
 
   private void pauseBatchFor(RunQueue.Job job) {
-    if (job.workloadClass == WorkloadClass.INTERACTIVE && job.cpuNanos < SHORT_QUERY_NANOS) {
+    if (RunQueue.isShortQuery(job)) {
       batchPause.extendPause(System.nanoTime());
     }
   }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * does the shortest job that is past its deadline, which each job reaches by waiting and postpones
  * by running. Both rules apply later to a job with much remaining work.
  *
- * <p>Two rules favor queries for a bounded time. They save credit while none runs, so that a query
+ * <p>Three rules favor queries for a bounded time. Short queries precede the turns of other groups and of older jobs while they have credit, which other jobs' CPU time earns. All queries save credit while none runs, so that a query
  * need not wait for a checkpoint's burst. Batch jobs incur debt while they run alone, so that they
  * claim their share only from a query load that lasts.
  *
@@ -75,6 +75,15 @@ public final class RunQueue<T> {
 
   /** Per thread. Without it, one long quantum would let the oldest job run ahead for seconds. */
   private static final long MAX_JOB_CREDIT_NANOS = 5_000_000;
+
+  /** A query is short until it has used this CPU time on the worker. */
+  private static final long SHORT_QUERY_NANOS = 100_000_000;
+
+  /** The credit of short queries, as a fraction of the CPU time of all other jobs. They spend it also in their ordinary turns, so a flood of them has none. */
+  private static final double SHORT_QUERY_SHARE = 0.15;
+
+  /** Per thread. */
+  private static final long MAX_SHORT_QUERY_CREDIT_NANOS = 250_000_000;
 
   /** A batch job is short until it has used this CPU time on the worker. */
   private static final long SHORT_BATCH_JOB_NANOS = 250_000_000;
@@ -129,6 +138,7 @@ public final class RunQueue<T> {
   private final LongSupplier clock;
   private long jobCount;
   private long lastChargeNanos;
+ private long shortQueryCreditNanos;
   private final Comparator<Job> overdueFirst =
       Comparator.<Job, Boolean>comparing(job -> !isOverdue(job)).thenComparing(BY_RANK);
   private final Map<String, long[]> timesByGroup = new HashMap<>();
@@ -205,7 +215,11 @@ public final class RunQueue<T> {
       return null;
     }
     Job groupJob = selectGroup(selectedClass);
-    Job job = selectJob(selectedClass, groupJob);
+ Job shortest = jobsByClass.get(INTERACTIVE).peek();
+    Job job =
+        selectedClass == INTERACTIVE && shortQueryCreditNanos > 0 && isShortQuery(Objects.requireNonNull(shortest)) 
+            ? shortest
+            : selectJob(selectedClass, groupJob);
     jobsByClass.get(job.workloadClass.ordinal()).remove(job);
     job.interactiveQuantumCount += job.workloadClass.ordinal() == selectedClass ? 0 : 1;
     ArrayDeque<T> tasks = Objects.requireNonNull(tasksByJob.get(job));
@@ -233,6 +247,8 @@ public final class RunQueue<T> {
   /** Charges a finished quantum to its job and class. Call it after the task was added again. */
   public void chargeQuantum(Job job, long cpuNanos) {
     int chargedClass = job.workloadClass.ordinal();
+    shortQueryCreditNanos =
+        Math.clamp(shortQueryCreditNanos + (isShortQuery(job) ? -cpuNanos : (long) (cpuNanos * SHORT_QUERY_SHARE)), -MAX_JOB_DEBT_NANOS * threadCount, MAX_SHORT_QUERY_CREDIT_NANOS * threadCount);
     job.cpuNanos += cpuNanos;
     classCpuNanos[chargedClass] += cpuNanos;
     if (jobsByClass.get(chargedClass).remove(job)) {
@@ -267,6 +283,10 @@ public final class RunQueue<T> {
               -maxDebtNanos[i] * threadCount,
               MAX_CREDIT_NANOS[i] * threadCount);
     }
+  }
+
+  static boolean isShortQuery(Job job) {
+    return job.workloadClass == WorkloadClass.INTERACTIVE && job.cpuNanos < SHORT_QUERY_NANOS;
   }
 
   private boolean isOverdue(Job job) {

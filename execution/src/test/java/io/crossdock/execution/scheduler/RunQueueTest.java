@@ -194,6 +194,24 @@ class RunQueueTest {
   }
 
   @Test
+  void shortQueryPrecedesOtherGroupsAndOlderJobs() {
+    addJob(WorkloadClass.INTERACTIVE);
+    addJob(WorkloadClass.INTERACTIVE, new CpuShare("builds", 2));
+    runQuanta(2000);
+    RunQueue.Job query = addJob(WorkloadClass.INTERACTIVE);
+    runQuanta(40);
+    assertThat(query.cpuNanos).isEqualTo(40 * QUANTUM_NANOS);
+  }
+
+  @Test
+  void floodOfShortQueriesLeavesAnotherGroupItsShare() {
+    RunQueue.Job job = addJob(WorkloadClass.INTERACTIVE, new CpuShare("finance", 3));
+    job.cpuNanos = SECOND_NANOS;
+    runAmongShortJobs(List.of(job), 25, 4);
+    assertThat(job.cpuNanos / 1e9 - 1).isBetween(74.5, 75.5);
+  }
+
+  @Test
   void newQueryRunsUntilItHasCaughtUp() {
     RunQueue.Job oldJob = addJob(WorkloadClass.INTERACTIVE);
     runQuanta(50);
