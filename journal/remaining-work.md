@@ -20,9 +20,9 @@ for 979 s for shuffles and for 190 s for scans. There were three causes.
 | Run only two heavy queries at once | Not built. It needs a size threshold, and leaves the cores idle between stages. An order on the workers has the same effect without either |
 | Order by the plan's rows | Not built. A row costs 7 ns in q14 and 42 ns in q11, so this cannot tell q14 from q16, which takes three times as long. Lookups and cached aggregates scan many rows at no cost |
 | Each worker extrapolates from its own grants | Not built. A slow worker would keep a high estimate while the job waits only for it |
-| **The master extrapolates from all claims, and tells the workers** | Chosen. A claim carries its attempt's CPU time. A message is sent when the estimate has halved or doubled, at most every 100 ms, so a short query has none |
+| **The master extrapolates from all claims, and tells the workers** | Chosen. A claim carries its attempt's CPU time. A message is sent when the estimate has changed by a factor of 1.4, at most every 100 ms, so a short query has none |
 
-A job's rank is the distance between its CPU time and its estimated end. Without an estimate that is the attained time, as before, and a job that overruns its estimate loses priority again.
+A job's rank is its latest estimate, or the CPU time that it has used since if that is more. Without an estimate that is the attained time, as before, and a job that overruns its estimate loses priority again.
 The rank is at most 8 times the attained time, for a query that a limit ends early.
 
 ## Results
@@ -64,6 +64,40 @@ otherwise starve a longer query for ever, and a starved query keeps its connecti
 
 **No order reaches 4 s at these costs.** The cores are about 70% busy with queries and streams, and the median heavy query takes 6 s alone. With half the CPU time per query, the
 estimates lower p95 only from 4.8 to 4.5 s, because queries then seldom overlap.
+
+## Two later changes
+
+The tables above precede both.
+
+**Workers do not subtract their own CPU time.** The first version did, and sent an estimate only when it had halved or doubled. With jobs of equal size, each worker then favored another one.
+Five such jobs that arrive together would ideally end after 1, 2, 3, 4 and 5 times the time of one. Ranges over six seeds, and the steady p95 of ten seeds, which shows no difference beyond noise:
+
+| Rank; change for a message | First job | Third job | p95 of the mix, s |
+| --- | --- | --- | ---: |
+| Decreases with the worker's CPU time; 2 | 1.4 to 2.9 | 3.1 to 4.2 | 10.8 |
+| The same; 1.4 | 1.3 to 1.9 | 3.3 to 3.8 | 11.4 |
+| Constant; 2 | 1.6 to 1.9 | 3.5 to 3.7 | 11.7 |
+| **Constant; 1.4 (kept)** | 1.2 to 1.4 | 3.1 to 3.3 | 11.1 |
+
+**Short queries have a credit of their own.** In the next trial from a new load, their p95 was 11 s while projections were built. By calculation, the builds took two thirds of the queries' time, and the overdue queries 65% of the rest.
+A query's first 100 ms now precede both, within 15% of the other jobs' CPU time. Over four seeds without builds, the short queries' p95 fell from 1.24 to 0.67 s in the overload and from 0.59 to 0.46 s in the steady state.
+The first version had no debt, so any small credit bought a whole quantum, and a flood of short queries took half of the time from a group with three times their weight.
+
+## Real processes
+
+Four workers of one core on a busy machine got five equal scans, 0.2 s apart, and later three of a fifth of the size. The versions alternated, and the new one preceded the two later changes. In seconds:
+
+| Version | One alone | The five, sorted | The three smaller ones |
+| --- | ---: | --- | --- |
+| 75268793 | 3.7 | 14.1, 19.7, 19.9, 20.1, 20.3 | 3.8, 1.0, 1.0 |
+| | 3.8 | 13.2, 17.9, 18.1, 18.3, 18.5 | 1.6, 1.0, 1.0 |
+| | 5.0 | 20.4, 24.8, 24.9, 25.2, 25.4 | 6.5, 2.9, 2.6 |
+| Remaining work | 3.6 | 5.6, 10.1, 12.4, 15.8, 18.5 | 1.1, 0.7, 0.9 |
+| | 3.4 | 6.5, 10.6, 13.6, 15.6, 18.5 | 1.3, 0.9, 1.2 |
+| | 3.2 | 5.2, 8.5, 11.4, 13.9, 15.8 | 0.8, 0.7, 0.8 |
+
+We also suspected that long quanta of builds or of the nightly join delay queries on a worker of one core. In a mixed run at scale 4, samples found about 4 s of quanta beyond their first 15 ms,
+and none longer than 0.32 s. The workers' tasks used 125 CPU-seconds under load in that run. Nothing was changed.
 
 ## The budget for uncached data is deleted
 

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The scheduling policy. Classes run in priority order, except that a class earns credit at its
  * minimum share and spends it to run ahead of the others. Within a class, the job with the least
- * remaining work runs. A job without an estimate is expected to need as much CPU time again as it
- * has used, and one that has exceeded its estimate as much again as the excess. See
+ * remaining work runs. A job keeps the rank of its estimate, so that all workers have the same order. Without an estimate, or beyond it, the rank is the CPU time used since. See
  * journal/remaining-work.md. Not thread-safe.
  *
  * <p>Resource groups come between the two: within a class, the group with the least CPU time per
@@ -105,8 +104,9 @@ public final class RunQueue<T> {
     // By class, the CPU time per weight of the job's group, whose jobs share the array.
     private long[] groupTimes = {};
 
-    // The value of cpuNanos at which the job is expected to end.
-    private long estimatedEndNanos;
+    // The latest estimate of its remaining work, and the value of cpuNanos at that time.
+ private long estimateNanos;
+ private long cpuNanosAtEstimate;
     // The sort key, which stays fixed while the job is in a priority queue.
     private long rankNanos;
     // The time by which its remaining work postpones its arrival and its deadline.
@@ -302,8 +302,8 @@ public final class RunQueue<T> {
   /** Expects {@code job} to end after {@code nanosPerThread} of further CPU time on each thread. */
   public void setRemainingWork(Job job, long nanosPerThread) {
 
-    job.estimatedEndNanos =
-        job.cpuNanos + Math.min(nanosPerThread, Long.MAX_VALUE / 2 / threadCount) * threadCount;
+    job.cpuNanosAtEstimate = job.cpuNanos;
+ job.estimateNanos = Math.min(nanosPerThread, Long.MAX_VALUE / 2 / threadCount) * threadCount;
     if (jobsByClass.get(job.workloadClass.ordinal()).remove(job)) {
       enqueueJob(job);
     }
@@ -376,16 +376,16 @@ public final class RunQueue<T> {
   }
 
   private void enqueueJob(Job job) {
-    long remainingNanos = job.estimatedEndNanos - job.cpuNanos;
+    long usedNanos = job.cpuNanos - job.cpuNanosAtEstimate;
     // Stream jobs rank by when they last ran: by total time, a new job would starve the old ones.
     job.rankNanos =
         job.workloadClass == WorkloadClass.STREAM
             ? classCpuNanos[job.workloadClass.ordinal()]
-            : Math.min(Math.abs(remainingNanos), MAX_RANK_PER_CPU_NANO * job.cpuNanos);
+            : Math.min(Math.max(job.estimateNanos, usedNanos), MAX_RANK_PER_CPU_NANO * job.cpuNanos);
     job.graceNanos =
         GRACE_PER_REMAINING_NANO
             * Math.clamp(
-                remainingNanos / threadCount, 0, MAX_GRACE_NANOS / GRACE_PER_REMAINING_NANO);
+                (job.estimateNanos - usedNanos) / threadCount, 0, MAX_GRACE_NANOS / GRACE_PER_REMAINING_NANO);
     jobsByClass.get(job.workloadClass.ordinal()).add(job);
   }
 }

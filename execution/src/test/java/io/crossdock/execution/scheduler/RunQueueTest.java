@@ -158,7 +158,7 @@ class RunQueueTest {
   }
 
   @Test
-  void jobThatExceedsItsEstimateYieldsOnceTheExcessReachesTheWorkOfAnother() {
+  void jobThatExceedsItsEstimateYieldsOnceItHasUsedTheEstimateOfAnother() {
     RunQueue.Job otherJob = addJob(WorkloadClass.INTERACTIVE);
     RunQueue.Job runaway = addJob(WorkloadClass.INTERACTIVE);
     otherJob.cpuNanos = SECOND_NANOS;

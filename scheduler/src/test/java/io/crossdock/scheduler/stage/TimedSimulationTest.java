@@ -115,8 +115,8 @@ final class TimedSimulationTest {
     TimedQuery medium = cluster.runQuery(QueryModel.MEDIUM);
 
     // With equal shares of the cores, each would take five times as long as alone.
-    assertThat(TimedCluster.findLatency(queries, 0.2)).isLessThan(2.2 * heavyLatency);
-    assertThat(TimedCluster.findLatency(queries, 0.5)).isLessThan(3.8 * heavyLatency);
+    assertThat(TimedCluster.findLatency(queries, 0.2)).isLessThan(1.6 * heavyLatency);
+    assertThat(TimedCluster.findLatency(queries, 0.5)).isLessThan(3.5 * heavyLatency);
     assertThat(medium.latency).isLessThan(2 * mediumLatency);
   }
 
