@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Runs the workload around a fault schedule, checks its history and prints the report. */
@@ -30,13 +31,14 @@ final class CheckRun {
       String bootstrapServers,
       LedgerImports imports,
       Path historyFile,
+      Function<StreamOutput, String> createSqlFormatter,
       FaultSchedule schedule)
       throws Exception {
     List<Violation> violations = new ArrayList<>();
     try (History history = new History(historyFile);
         Workload workload = new Workload(jdbcUrl, bootstrapServers, imports, history)) {
       try {
-        workload.startClients();
+        workload.startClients(createSqlFormatter);
         System.out.println("The workload is running; history: " + historyFile.toAbsolutePath());
         schedule.injectFaults(workload, history);
         workload.finishClients();

@@ -11,9 +11,11 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.api.SqlParser;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,15 @@ public record StreamOutput(
   /** Returns the tables that have the job's id. The target of a sink is an ordinary table. */
   public List<String> listMaintainedTableIds() {
     return sinkName == null ? List.of(tableId, errorTableId) : List.of(errorTableId);
+  }
+
+  /** Returns the ids of the relations that it reads or writes. */
+  public Set<String> listUsedTableIds() {
+    Set<String> ids = new HashSet<>(joinedTableIds.values());
+    dependencies.forEach(dependency -> ids.add(dependency.relationId()));
+    ids.add(tableId);
+    ids.add(errorTableId);
+    return ids;
   }
 
   /** Returns the step that replaces wrong rows and state. */

@@ -22,6 +22,7 @@ import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.TaskFailures;
 import io.crossdock.worker.context.WorkerContext;
+import io.crossdock.worker.staging.FileStager;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
