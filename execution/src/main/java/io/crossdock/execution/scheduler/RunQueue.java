@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The scheduling policy. Classes run in priority order, except that a class earns credit at its
  * minimum share and spends it to run ahead of the others. Within a class, the job with the least
- * remaining work runs. A job keeps the rank of its estimate, so that all workers have the same order. Without an estimate, or beyond it, the rank is the CPU time used since. See
+ * remaining work runs. A job keeps the rank of its estimate, so that all workers have the same
+ * order. Without an estimate, or beyond it, the rank is the CPU time used since. See
  * journal/remaining-work.md. Not thread-safe.
  *
  * <p>Resource groups come between the two: within a class, the group with the least CPU time per
@@ -27,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  * does the shortest job that is past its deadline, which each job reaches by waiting and postpones
  * by running. Both rules apply later to a job with much remaining work.
  *
- * <p>Three rules favor queries for a bounded time. Short queries precede the turns of other groups and of older jobs while they have credit, which other jobs' CPU time earns. All queries save credit while none runs, so that a query
- * need not wait for a checkpoint's burst. Batch jobs incur debt while they run alone, so that they
- * claim their share only from a query load that lasts.
+ * <p>Three rules favor queries for a bounded time. Short queries precede the turns of other groups
+ * and of older jobs while they have credit, which other jobs' CPU time earns. All queries save
+ * credit while none runs, so that a query need not wait for a checkpoint's burst. Batch jobs incur
+ * debt while they run alone, so that they claim their share only from a query load that lasts.
  *
  * <p>A short batch job also competes with the queries for their turns. Otherwise, all small table
  * writes together would have one minimum share, and each would be many times slower than a query of
@@ -78,7 +80,10 @@ public final class RunQueue<T> {
   /** A query is short until it has used this CPU time on the worker. */
   private static final long SHORT_QUERY_NANOS = 100_000_000;
 
-  /** The credit of short queries, as a fraction of the CPU time of all other jobs. They spend it also in their ordinary turns, so a flood of them has none. */
+  /**
+   * The credit of short queries, as a fraction of the CPU time of all other jobs. They spend it
+   * also in their ordinary turns, so a flood of them has none.
+   */
   private static final double SHORT_QUERY_SHARE = 0.15;
 
   /** Per thread. */
@@ -105,8 +110,8 @@ public final class RunQueue<T> {
     private long[] groupTimes = {};
 
     // The latest estimate of its remaining work, and the value of cpuNanos at that time.
- private long estimateNanos;
- private long cpuNanosAtEstimate;
+    private long estimateNanos;
+    private long cpuNanosAtEstimate;
     // The sort key, which stays fixed while the job is in a priority queue.
     private long rankNanos;
     // The time by which its remaining work postpones its arrival and its deadline.
@@ -138,7 +143,7 @@ public final class RunQueue<T> {
   private final LongSupplier clock;
   private long jobCount;
   private long lastChargeNanos;
- private long shortQueryCreditNanos;
+  private long shortQueryCreditNanos;
   private final Comparator<Job> overdueFirst =
       Comparator.<Job, Boolean>comparing(job -> !isOverdue(job)).thenComparing(BY_RANK);
   private final Map<String, long[]> timesByGroup = new HashMap<>();
@@ -215,9 +220,11 @@ public final class RunQueue<T> {
       return null;
     }
     Job groupJob = selectGroup(selectedClass);
- Job shortest = jobsByClass.get(INTERACTIVE).peek();
+    Job shortest = jobsByClass.get(INTERACTIVE).peek();
     Job job =
-        selectedClass == INTERACTIVE && shortQueryCreditNanos > 0 && isShortQuery(Objects.requireNonNull(shortest)) 
+        selectedClass == INTERACTIVE
+                && shortQueryCreditNanos > 0
+                && isShortQuery(Objects.requireNonNull(shortest))
             ? shortest
             : selectJob(selectedClass, groupJob);
     jobsByClass.get(job.workloadClass.ordinal()).remove(job);
@@ -248,7 +255,11 @@ public final class RunQueue<T> {
   public void chargeQuantum(Job job, long cpuNanos) {
     int chargedClass = job.workloadClass.ordinal();
     shortQueryCreditNanos =
-        Math.clamp(shortQueryCreditNanos + (isShortQuery(job) ? -cpuNanos : (long) (cpuNanos * SHORT_QUERY_SHARE)), -MAX_JOB_DEBT_NANOS * threadCount, MAX_SHORT_QUERY_CREDIT_NANOS * threadCount);
+        Math.clamp(
+            shortQueryCreditNanos
+                + (isShortQuery(job) ? -cpuNanos : (long) (cpuNanos * SHORT_QUERY_SHARE)),
+            -MAX_JOB_DEBT_NANOS * threadCount,
+            MAX_SHORT_QUERY_CREDIT_NANOS * threadCount);
     job.cpuNanos += cpuNanos;
     classCpuNanos[chargedClass] += cpuNanos;
     if (jobsByClass.get(chargedClass).remove(job)) {
@@ -303,7 +314,7 @@ public final class RunQueue<T> {
   public void setRemainingWork(Job job, long nanosPerThread) {
 
     job.cpuNanosAtEstimate = job.cpuNanos;
- job.estimateNanos = Math.min(nanosPerThread, Long.MAX_VALUE / 2 / threadCount) * threadCount;
+    job.estimateNanos = Math.min(nanosPerThread, Long.MAX_VALUE / 2 / threadCount) * threadCount;
     if (jobsByClass.get(job.workloadClass.ordinal()).remove(job)) {
       enqueueJob(job);
     }
@@ -381,11 +392,14 @@ public final class RunQueue<T> {
     job.rankNanos =
         job.workloadClass == WorkloadClass.STREAM
             ? classCpuNanos[job.workloadClass.ordinal()]
-            : Math.min(Math.max(job.estimateNanos, usedNanos), MAX_RANK_PER_CPU_NANO * job.cpuNanos);
+            : Math.min(
+                Math.max(job.estimateNanos, usedNanos), MAX_RANK_PER_CPU_NANO * job.cpuNanos);
     job.graceNanos =
         GRACE_PER_REMAINING_NANO
             * Math.clamp(
-                (job.estimateNanos - usedNanos) / threadCount, 0, MAX_GRACE_NANOS / GRACE_PER_REMAINING_NANO);
+                (job.estimateNanos - usedNanos) / threadCount,
+                0,
+                MAX_GRACE_NANOS / GRACE_PER_REMAINING_NANO);
     jobsByClass.get(job.workloadClass.ordinal()).add(job);
   }
 }

@@ -10,8 +10,11 @@ import java.util.List;
  * so far, and so allows for caches and filters. See journal/remaining-work.md.
  */
 final class RemainingWork {
-  /** A smaller change seldom alters the order of two jobs, and is not worth a message to each worker. */
- private static final double MIN_CHANGE_FACTOR = 1.4;
+  /**
+   * A smaller change seldom alters the order of two jobs, and is not worth a message to each
+   * worker.
+   */
+  private static final double MIN_CHANGE_FACTOR = 1.4;
 
   /** Per core. A job with less work ends before the order of the jobs matters. */
   private static final long MIN_NANOS = 10_000_000;
@@ -37,7 +40,8 @@ final class RemainingWork {
       coreCount += worker.getWorker().coreCount();
     }
     long nanos = Math.max(MIN_NANOS, (long) (totalNanos / Math.max(1, coreCount)));
-    if ((double) Math.max(nanos, sentNanos) >= MIN_CHANGE_FACTOR * (double) Math.min(nanos, sentNanos)) {
+    if ((double) Math.max(nanos, sentNanos)
+        >= MIN_CHANGE_FACTOR * (double) Math.min(nanos, sentNanos)) {
       sentNanos = nanos;
       EncodedMessage message =
           EncodedMessage.of(new MasterMessage.SetRemainingWork(job.jobId(), nanos));

@@ -205,12 +205,14 @@ final class StageRun {
     List<@Nullable String> others =
         task.input.splits().stream()
             .<@Nullable String>map(split ->
-                workers.getPlacementMap().findReplica(getSplit(split).getPlacementHash(), name -> !name.equals(owner)))
+                workers
+                    .getPlacementMap()
+                    .findReplica(getSplit(split).getPlacementHash(), name -> !name.equals(owner)))
             .distinct()
             .limit(2)
             .toList();
     String other = others.size() == 1 ? others.getFirst() : null;
-    return other == null  ? Set.of(owner) : Set.of(owner, other);
+    return other == null ? Set.of(owner) : Set.of(owner, other);
   }
 
   /** Includes the tasks that claims are still to create. */

@@ -1,8 +1,6 @@
 package io.crossdock.scheduler.stage;
 
 import com.google.common.base.Strings;
-import java.util.TreeMap;
-import java.util.Collection;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.crossdock.metastore.job.StageLayout;
@@ -16,10 +14,12 @@ import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,10 @@ final class TaskSizer {
   private static final int MEMORY_EXPANSION_FACTOR = 8;
 
   private record SizedSplit(
-      SplitReference reference, long rowCount, long placementHash, @Nullable String preferredWorker) {}
+      SplitReference reference,
+      long rowCount,
+      long placementHash,
+      @Nullable String preferredWorker) {}
 
   private final List<LiveWorker> workers;
   private final Set<String> workerNames;
@@ -162,8 +165,14 @@ final class TaskSizer {
       List<SizedSplit> share = byWorker.get(Optional.of(worker.name()));
       if (share != null) {
         Collection<List<SizedSplit>> groups =
-            isRemote && workloadClass == WorkloadClass.BATCH  ? groupByOtherReplica(share, worker) : List.of(share);
-        shares.add(groups.stream().flatMap(group -> cutShare(group, worker.coreCount(), workloadClass, !isRemote).stream()).toList());
+            isRemote && workloadClass == WorkloadClass.BATCH
+                ? groupByOtherReplica(share, worker)
+                : List.of(share);
+        shares.add(
+            groups.stream()
+                .flatMap(
+                    group -> cutShare(group, worker.coreCount(), workloadClass, !isRemote).stream())
+                .toList());
       }
     }
     List<SizedSplit> unowned = byWorker.get(Optional.<String>empty());
@@ -187,13 +196,17 @@ final class TaskSizer {
    * Returns groups whose tasks one other worker can take without reading from a peer, unless they
    * would be small. A batch job does not claim, so this is how its slow workers do less.
    */
-  private Collection<List<SizedSplit>> groupByOtherReplica(List<SizedSplit> share, LiveWorker owner) {
+  private Collection<List<SizedSplit>> groupByOtherReplica(
+      List<SizedSplit> share, LiveWorker owner) {
     Map<String, List<SizedSplit>> groups = new TreeMap<>();
     for (SizedSplit split : share) {
-      String other = placement.findReplica(split.placementHash(), name -> !name.equals(owner.name()));
+      String other =
+          placement.findReplica(split.placementHash(), name -> !name.equals(owner.name()));
       groups.computeIfAbsent(Strings.nullToEmpty(other), _ -> new ArrayList<>()).add(split);
     }
-    return sumRows(share) / groups.size() >= owner.coreCount() * MAX_LAST_DRIVER_ROWS ? groups.values() : List.of(share);
+    return sumRows(share) / groups.size() >= owner.coreCount() * MAX_LAST_DRIVER_ROWS
+        ? groups.values()
+        : List.of(share);
   }
 
   static long getMaxTaskRows(WorkloadClass workloadClass, int driverCount) {
@@ -277,7 +290,9 @@ final class TaskSizer {
   private SizedSplit describeSplit(int scanId, int index, Split split) {
     return new SizedSplit(
         new SplitReference(scanId, index),
-        Math.max(1, split.estimateRowCount()), split instanceof Split.File ? split.getPlacementHash() : 0, split instanceof Split.File ? selectWorker(split.getPlacementHash()) : null);
+        Math.max(1, split.estimateRowCount()),
+        split instanceof Split.File ? split.getPlacementHash() : 0,
+        split instanceof Split.File ? selectWorker(split.getPlacementHash()) : null);
   }
 
   /** Returns the first available replica. Any worker can read a shard that has none. */

@@ -231,8 +231,12 @@ final class TimedCluster {
     queries.put(jobId, query);
     runningQueryCount += workloadClass == WorkloadClass.INTERACTIVE ? 1 : 0;
     DistributedPlan plan = new DistributedPlan(stages, new EvaluationContext(0, 0, "UTC", "user"));
-    JobSpec.Durability durability = workloadClass == WorkloadClass.BATCH ? new JobSpec.Durability(1, (_, _) -> CompletableFuture.completedFuture(true), Map.of(), Map.of()) : null;
- JobSpec spec =
+    JobSpec.Durability durability =
+        workloadClass == WorkloadClass.BATCH
+            ? new JobSpec.Durability(
+                1, (_, _) -> CompletableFuture.completedFuture(true), Map.of(), Map.of())
+            : null;
+    JobSpec spec =
         new JobSpec(
             jobId, workloadClass, new JobPlan(plan, Map.of(0, input), Map.of(), 1, 0), durability);
     long memoryBytes = partitionCount == 1 ? 0 : MEMORY_BYTES_PER_ROW * query.expectedRowCount;
