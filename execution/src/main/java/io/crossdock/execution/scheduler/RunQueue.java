@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The scheduling policy. Classes run in priority order, except that a class earns credit at its
  * minimum share and spends it to run ahead of the others. Within a class, the job with the least
- * remaining work runs. A job without an estimate is expected to need as much CPU time again as it
- * has used, and one that has exceeded its estimate as much again as the excess. See
+ * remaining work runs. A job keeps the rank of its estimate, so that all workers have the same
+ * order. Without an estimate, or beyond it, the rank is the CPU time used since. See
  * journal/remaining-work.md. Not thread-safe.
  *
  * <p>Resource groups come between the two: within a class, the group with the least CPU time per
@@ -28,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  * does the shortest job that is past its deadline, which each job reaches by waiting and postpones
  * by running. Both rules apply later to a job with much remaining work.
  *
- * <p>Two rules favor queries for a bounded time. They save credit while none runs, so that a query
- * need not wait for a checkpoint's burst. Batch jobs incur debt while they run alone, so that they
- * claim their share only from a query load that lasts.
+ * <p>Three rules favor queries for a bounded time. Short queries precede the turns of other groups
+ * and of older jobs while they have credit, which other jobs' CPU time earns. All queries save
+ * credit while none runs, so that a query need not wait for a checkpoint's burst. Batch jobs incur
+ * debt while they run alone, so that they claim their share only from a query load that lasts.
  *
  * <p>A short batch job also competes with the queries for their turns. Otherwise, all small table
  * writes together would have one minimum share, and each would be many times slower than a query of
@@ -76,6 +77,18 @@ public final class RunQueue<T> {
   /** Per thread. Without it, one long quantum would let the oldest job run ahead for seconds. */
   private static final long MAX_JOB_CREDIT_NANOS = 5_000_000;
 
+  /** A query is short until it has used this CPU time on the worker. */
+  private static final long SHORT_QUERY_NANOS = 100_000_000;
+
+  /**
+   * The credit of short queries, as a fraction of the CPU time of all other jobs. They spend it
+   * also in their ordinary turns, so a flood of them has none.
+   */
+  private static final double SHORT_QUERY_SHARE = 0.15;
+
+  /** Per thread. */
+  private static final long MAX_SHORT_QUERY_CREDIT_NANOS = 250_000_000;
+
   /** A batch job is short until it has used this CPU time on the worker. */
   private static final long SHORT_BATCH_JOB_NANOS = 250_000_000;
 
@@ -96,8 +109,9 @@ public final class RunQueue<T> {
     // By class, the CPU time per weight of the job's group, whose jobs share the array.
     private long[] groupTimes = {};
 
-    // The value of cpuNanos at which the job is expected to end.
-    private long estimatedEndNanos;
+    // The latest estimate of its remaining work, and the value of cpuNanos at that time.
+    private long estimateNanos;
+    private long cpuNanosAtEstimate;
     // The sort key, which stays fixed while the job is in a priority queue.
     private long rankNanos;
     // The time by which its remaining work postpones its arrival and its deadline.
@@ -129,6 +143,7 @@ public final class RunQueue<T> {
   private final LongSupplier clock;
   private long jobCount;
   private long lastChargeNanos;
+  private long shortQueryCreditNanos;
   private final Comparator<Job> overdueFirst =
       Comparator.<Job, Boolean>comparing(job -> !isOverdue(job)).thenComparing(BY_RANK);
   private final Map<String, long[]> timesByGroup = new HashMap<>();
@@ -205,7 +220,13 @@ public final class RunQueue<T> {
       return null;
     }
     Job groupJob = selectGroup(selectedClass);
-    Job job = selectJob(selectedClass, groupJob);
+    Job shortest = jobsByClass.get(INTERACTIVE).peek();
+    Job job =
+        selectedClass == INTERACTIVE
+                && shortQueryCreditNanos > 0
+                && isShortQuery(Objects.requireNonNull(shortest))
+            ? shortest
+            : selectJob(selectedClass, groupJob);
     jobsByClass.get(job.workloadClass.ordinal()).remove(job);
     job.interactiveQuantumCount += job.workloadClass.ordinal() == selectedClass ? 0 : 1;
     ArrayDeque<T> tasks = Objects.requireNonNull(tasksByJob.get(job));
@@ -233,6 +254,12 @@ public final class RunQueue<T> {
   /** Charges a finished quantum to its job and class. Call it after the task was added again. */
   public void chargeQuantum(Job job, long cpuNanos) {
     int chargedClass = job.workloadClass.ordinal();
+    shortQueryCreditNanos =
+        Math.clamp(
+            shortQueryCreditNanos
+                + (isShortQuery(job) ? -cpuNanos : (long) (cpuNanos * SHORT_QUERY_SHARE)),
+            -MAX_JOB_DEBT_NANOS * threadCount,
+            MAX_SHORT_QUERY_CREDIT_NANOS * threadCount);
     job.cpuNanos += cpuNanos;
     classCpuNanos[chargedClass] += cpuNanos;
     if (jobsByClass.get(chargedClass).remove(job)) {
@@ -269,6 +296,10 @@ public final class RunQueue<T> {
     }
   }
 
+  static boolean isShortQuery(Job job) {
+    return job.workloadClass == WorkloadClass.INTERACTIVE && job.cpuNanos < SHORT_QUERY_NANOS;
+  }
+
   private boolean isOverdue(Job job) {
     return job.deadlineNanos + job.graceNanos < lastChargeNanos;
   }
@@ -282,8 +313,8 @@ public final class RunQueue<T> {
   /** Expects {@code job} to end after {@code nanosPerThread} of further CPU time on each thread. */
   public void setRemainingWork(Job job, long nanosPerThread) {
 
-    job.estimatedEndNanos =
-        job.cpuNanos + Math.min(nanosPerThread, Long.MAX_VALUE / 2 / threadCount) * threadCount;
+    job.cpuNanosAtEstimate = job.cpuNanos;
+    job.estimateNanos = Math.min(nanosPerThread, Long.MAX_VALUE / 2 / threadCount) * threadCount;
     if (jobsByClass.get(job.workloadClass.ordinal()).remove(job)) {
       enqueueJob(job);
     }
@@ -356,16 +387,19 @@ public final class RunQueue<T> {
   }
 
   private void enqueueJob(Job job) {
-    long remainingNanos = job.estimatedEndNanos - job.cpuNanos;
+    long usedNanos = job.cpuNanos - job.cpuNanosAtEstimate;
     // Stream jobs rank by when they last ran: by total time, a new job would starve the old ones.
     job.rankNanos =
         job.workloadClass == WorkloadClass.STREAM
             ? classCpuNanos[job.workloadClass.ordinal()]
-            : Math.min(Math.abs(remainingNanos), MAX_RANK_PER_CPU_NANO * job.cpuNanos);
+            : Math.min(
+                Math.max(job.estimateNanos, usedNanos), MAX_RANK_PER_CPU_NANO * job.cpuNanos);
     job.graceNanos =
         GRACE_PER_REMAINING_NANO
             * Math.clamp(
-                remainingNanos / threadCount, 0, MAX_GRACE_NANOS / GRACE_PER_REMAINING_NANO);
+                (job.estimateNanos - usedNanos) / threadCount,
+                0,
+                MAX_GRACE_NANOS / GRACE_PER_REMAINING_NANO);
     jobsByClass.get(job.workloadClass.ordinal()).add(job);
   }
 }
