@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.base.Strings;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.crossdock.metastore.job.StageLayout;
@@ -13,10 +14,12 @@ import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +61,10 @@ final class TaskSizer {
   private static final int MEMORY_EXPANSION_FACTOR = 8;
 
   private record SizedSplit(
-      SplitReference reference, long rowCount, @Nullable String preferredWorker) {}
+      SplitReference reference,
+      long rowCount,
+      long placementHash,
+      @Nullable String preferredWorker) {}
 
   private final List<LiveWorker> workers;
   private final Set<String> workerNames;
@@ -158,7 +164,15 @@ final class TaskSizer {
     for (LiveWorker worker : workers) {
       List<SizedSplit> share = byWorker.get(Optional.of(worker.name()));
       if (share != null) {
-        shares.add(cutShare(share, worker.coreCount(), workloadClass, !isRemote));
+        Collection<List<SizedSplit>> groups =
+            isRemote && workloadClass == WorkloadClass.BATCH
+                ? groupByOtherReplica(share, worker)
+                : List.of(share);
+        shares.add(
+            groups.stream()
+                .flatMap(
+                    group -> cutShare(group, worker.coreCount(), workloadClass, !isRemote).stream())
+                .toList());
       }
     }
     List<SizedSplit> unowned = byWorker.get(Optional.<String>empty());
@@ -176,6 +190,23 @@ final class TaskSizer {
       shares.removeIf(share -> share.size() == taskCount);
     }
     return new StageLayout(tasks.isEmpty() ? List.of(createTask(List.of(), 1)) : tasks);
+  }
+
+  /**
+   * Returns groups whose tasks one other worker can take without reading from a peer, unless they
+   * would be small. A batch job does not claim, so this is how its slow workers do less.
+   */
+  private Collection<List<SizedSplit>> groupByOtherReplica(
+      List<SizedSplit> share, LiveWorker owner) {
+    Map<String, List<SizedSplit>> groups = new TreeMap<>();
+    for (SizedSplit split : share) {
+      String other =
+          placement.findReplica(split.placementHash(), name -> !name.equals(owner.name()));
+      groups.computeIfAbsent(Strings.nullToEmpty(other), _ -> new ArrayList<>()).add(split);
+    }
+    return sumRows(share) / groups.size() >= owner.coreCount() * MAX_LAST_DRIVER_ROWS
+        ? groups.values()
+        : List.of(share);
   }
 
   static long getMaxTaskRows(WorkloadClass workloadClass, int driverCount) {
@@ -260,6 +291,7 @@ final class TaskSizer {
     return new SizedSplit(
         new SplitReference(scanId, index),
         Math.max(1, split.estimateRowCount()),
+        split instanceof Split.File ? split.getPlacementHash() : 0,
         split instanceof Split.File ? selectWorker(split.getPlacementHash()) : null);
   }
 

@@ -115,9 +115,25 @@ final class TimedSimulationTest {
     TimedQuery medium = cluster.runQuery(QueryModel.MEDIUM);
 
     // With equal shares of the cores, each would take five times as long as alone.
-    assertThat(TimedCluster.findLatency(queries, 0.2)).isLessThan(2.2 * heavyLatency);
-    assertThat(TimedCluster.findLatency(queries, 0.5)).isLessThan(3.8 * heavyLatency);
+    assertThat(TimedCluster.findLatency(queries, 0.2)).isLessThan(1.6 * heavyLatency);
+    assertThat(TimedCluster.findLatency(queries, 0.5)).isLessThan(3.5 * heavyLatency);
     assertThat(medium.latency).isLessThan(2 * mediumLatency);
+  }
+
+  @Test
+  void busyReplicasTakeTheFixedTasksOfSlowWorker() {
+    double[] latencies = new double[2];
+    for (int run = 0; run < latencies.length; run++) {
+      TimedCluster cluster = new TimedCluster(21, 12, 1, 60_000_000, 1 << 20);
+      cluster.workers.getFirst().processorSpeed = run == 0 ? 1 : 0.2;
+      // The long job keeps every worker busy, so none takes a task whose splits it lacks.
+      cluster.repeatBatchJob(new QueryModel("long", 1, 5000, 0), new ArrayList<>());
+      List<TimedQuery> runs = new ArrayList<>();
+      cluster.repeatBatchJob(new QueryModel("measured", 1, 100, 0), runs);
+      cluster.events.runUntil(() -> runs.getFirst().isFinished(), 600);
+      latencies[run] = runs.getFirst().latency;
+    }
+    assertThat(latencies[1]).isLessThan(1.6 * latencies[0]);
   }
 
   @Test

@@ -2,8 +2,11 @@ package io.crossdock.worker.derived;
 
 import com.google.common.cache.CacheBuilder;
 import io.crossdock.protocol.derived.DerivedMessage.BuildEntry;
+import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.protocol.derived.EntrySpec;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.IoClass;
+import io.crossdock.vector.encoding.ByteSink;
 import io.crossdock.worker.context.WorkerContext;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,6 +34,10 @@ final class BuildQueue {
 
   private static final Counter BUILD_COUNT = Counter.forName("derived_build_count");
   private static final Counter FAILURE_COUNT = Counter.forName("derived_build_failure_count");
+
+  private interface EntryWriter {
+    StoredEntry.FileEntry writeEntry(EntryFile file) throws IOException;
+  }
 
   private final WorkerContext worker;
   private final EntryStore store;
@@ -104,19 +111,46 @@ final class BuildQueue {
   }
 
   private void runBuild(BuildEntry request) throws IOException {
-    // This check visits every entry, which would delay the network thread of addRequest.
-    if (store.listEntries(StoredEntry.FileEntry.class).stream()
+    if (store.listEntriesOfFile(request.spec().source().path()).stream()
         .anyMatch(entry -> entry.getSpec().coversSpec(request.spec()))) {
       return;
     }
+    storeEntry(
+        request,
+        request.rowCount() * request.spec().columns().size() * BYTES_PER_VALUE,
+        file -> new EntryBuilder(worker, store, request, file).buildEntry());
+  }
+
+  /** Stores an entry that a scan has encoded, unless its source is deleted first. Never blocks. */
+  synchronized void storeEncodedEntry(BuildEntry request, List<ByteSink> parts) {
+    running.add(request);
+    long sizeBytes = parts.stream().mapToLong(ByteSink::getSize).sum();
+    EntryWriter writer =
+        file -> {
+          file.appendParts(parts);
+          return new StoredEntry.FileEntry(
+              new EntryReport.Entry(file.getId(), request.spec(), sizeBytes),
+              file,
+              null,
+              request.gainRatio());
+        };
+    worker
+        .ioScheduler()
+        .run(IoClass.QUERY, () -> storeEntry(request, sizeBytes, writer))
+        .whenComplete((_, failure) -> {
+          FAILURE_COUNT.add(failure == null ? 0 : 1);
+          cancelBuilds(request.spec()::equals);
+        });
+  }
+
+  private void storeEntry(BuildEntry request, long estimatedBytes, EntryWriter writer)
+      throws IOException {
     EntryFile file = new EntryFile(store.createPath());
     boolean isStored = false;
     try {
       isStored =
-          store.freeSpace(
-                  request.rowCount() * request.spec().columns().size() * BYTES_PER_VALUE,
-                  request.gainRatio())
-              && commitBuild(request, new EntryBuilder(worker, store, request, file).buildEntry());
+          store.freeSpace(estimatedBytes, request.gainRatio())
+              && commitBuild(request, writer.writeEntry(file));
     } finally {
       if (!isStored) {
         file.deleteFile();
@@ -128,7 +162,7 @@ final class BuildQueue {
     if (!running.remove(request)) {
       return false;
     }
-    store.listEntries(StoredEntry.FileEntry.class).stream()
+    store.listEntriesOfFile(entry.getSpec().source().path()).stream()
         .filter(other -> entry.getSpec().coversSpec(other.getSpec()))
         .forEach(store::markReplaced);
     store.addEntry(entry);

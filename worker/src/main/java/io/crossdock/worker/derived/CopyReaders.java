@@ -6,7 +6,8 @@ import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.exchange.Lanes;
 import io.crossdock.execution.operator.MorselSource;
-import io.crossdock.plan.EvaluationContext;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.SplitHint;
 import io.crossdock.protocol.derived.DerivedMessage.ReadEntry;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +71,13 @@ public final class CopyReaders implements CopyOpener {
   }
 
   @Override
-  public MorselSource addFilteredCopies(
-      PlanNode.TableScan scan, MorselSource morsels, EvaluationContext context) {
+  public @Nullable SourceOperator tryScanFilteredCopies(
+      PlanNode.TableScan scan,
+      MorselSource morsels,
+      BiFunction<PlanNode.TableScan, MorselSource, SourceOperator> scanFactory,
+      OperatorContext context) {
     FilteredCopies copies = filteredCopies;
-    return copies == null ? morsels : copies.addHints(scan, morsels, context);
+    return copies == null ? null : copies.tryCreateScan(scan, morsels, scanFactory, context);
   }
 
   @Override
