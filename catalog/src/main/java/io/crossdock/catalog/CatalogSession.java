@@ -1,8 +1,8 @@
 package io.crossdock.catalog;
 
-import java.util.Map;
-import java.util.List;
 import java.io.Closeable;
+import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.Table;
 
 /** The connections and the login of one Iceberg catalog. Thread-safe; every method blocks. */

@@ -1,14 +1,13 @@
 package io.crossdock.catalog;
 
-import java.net.URI;
-import java.util.TreeMap;
 import io.crossdock.vector.QueryException;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import java.time.Duration;
 import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.iceberg.BaseMetastoreTableOperations;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.TableMetadata;
@@ -16,6 +15,7 @@ import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
@@ -59,13 +59,16 @@ final class GlueSession implements CatalogSession {
         GlueClient.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
             .region(Region.of(properties.get("region")))
-            .overrideConfiguration(override -> override.retryStrategy(retries).apiCallTimeout(REQUEST_TIMEOUT));
+            .overrideConfiguration(
+                override -> override.retryStrategy(retries).apiCallTimeout(REQUEST_TIMEOUT));
     if (properties.containsKey("uri")) {
       builder.endpointOverride(URI.create(properties.get("uri")));
     }
     if (properties.containsKey("access-key-id")) {
       builder.credentialsProvider(
-          StaticCredentialsProvider.create(AwsBasicCredentials.create(properties.get("access-key-id"), properties.get("secret-access-key"))));
+          StaticCredentialsProvider.create(
+              AwsBasicCredentials.create(
+                  properties.get("access-key-id"), properties.get("secret-access-key"))));
     }
     return builder.build();
   }
@@ -80,11 +83,15 @@ final class GlueSession implements CatalogSession {
   @Override
   public Map<String, List<String>> listTables() {
     Map<String, List<String>> names = new TreeMap<>();
-    for (GetDatabasesResponse page : reader.getDatabasesPaginator(request -> request.catalogId(catalogId))) {
+    for (GetDatabasesResponse page :
+        reader.getDatabasesPaginator(request -> request.catalogId(catalogId))) {
       for (Database database : page.databaseList()) {
         names.put(
             database.name(),
-            reader.getTablesPaginator(request -> request.catalogId(catalogId).databaseName(database.name())).stream()
+            reader
+                .getTablesPaginator(
+                    request -> request.catalogId(catalogId).databaseName(database.name()))
+                .stream()
                 .flatMap(tables -> tables.tableList().stream())
                 .filter(GlueSession::isIcebergTable)
                 .map(Table::name)
@@ -95,7 +102,8 @@ final class GlueSession implements CatalogSession {
   }
 
   private static boolean isIcebergTable(Table table) {
-    return BaseMetastoreTableOperations.ICEBERG_TABLE_TYPE_VALUE.equalsIgnoreCase(table.parameters().get(BaseMetastoreTableOperations.TABLE_TYPE_PROP));
+    return BaseMetastoreTableOperations.ICEBERG_TABLE_TYPE_VALUE.equalsIgnoreCase(
+        table.parameters().get(BaseMetastoreTableOperations.TABLE_TYPE_PROP));
   }
 
   @Override
@@ -125,7 +133,11 @@ final class GlueSession implements CatalogSession {
 
     private Table requestTable() {
       try {
-        Table table = reader.getTable(request -> request.catalogId(catalogId).databaseName(databaseName).name(name)).table();
+        Table table =
+            reader
+                .getTable(
+                    request -> request.catalogId(catalogId).databaseName(databaseName).name(name))
+                .table();
         if (!isIcebergTable(table)) {
           throw QueryException.createUnsupported("a table of Glue that is not an Iceberg table");
         }
@@ -138,7 +150,8 @@ final class GlueSession implements CatalogSession {
     @Override
     protected void doRefresh() {
       // The blob store retries its own requests.
-      refreshFromMetadataLocation(requestTable().parameters().get(METADATA_LOCATION_PROP), /* numRetries= */ 0);
+      refreshFromMetadataLocation(
+          requestTable().parameters().get(METADATA_LOCATION_PROP), /* numRetries= */ 0);
     }
 
     /** Glue refuses the update if the table no longer has the version id that was read. */
@@ -154,13 +167,20 @@ final class GlueSession implements CatalogSession {
       parameters.put(PREVIOUS_METADATA_LOCATION_PROP, base.metadataFileLocation());
       try {
         writer.updateTable(request ->
-            request.catalogId(catalogId).databaseName(databaseName).versionId(table.versionId()).skipArchive(true).tableInput(copyTable(table).parameters(parameters).build()));
+            request
+                .catalogId(catalogId)
+                .databaseName(databaseName)
+                .versionId(table.versionId())
+                .skipArchive(true)
+                .tableInput(copyTable(table).parameters(parameters).build()));
       } catch (SdkException failure) {
         if (failure instanceof AwsServiceException refusal
             && refusal.statusCode() < HttpURLConnection.HTTP_INTERNAL_ERROR
-            && !(refusal instanceof OperationTimeoutException || refusal instanceof InternalServiceException)) {
+            && !(refusal instanceof OperationTimeoutException
+                || refusal instanceof InternalServiceException)) {
           fileIo.deleteFile(location);
-          throw refusal instanceof ConcurrentModificationException || refusal.isThrottlingException()
+          throw refusal instanceof ConcurrentModificationException
+                  || refusal.isThrottlingException()
               ? new CommitFailedException(refusal, "Glue has refused the commit")
               : refusal;
         } else if (checkCommitStatus(location, metadata) != CommitStatus.SUCCESS) {

@@ -16,25 +16,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.iceberg.AppendFiles;
-import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.catalog.Catalog;
-import org.apache.iceberg.catalog.Namespace;
-import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
-import org.apache.iceberg.catalog.SupportsNamespaces;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
@@ -42,9 +34,7 @@ import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
-import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.util.LocationUtil;
 
 /** Another system's Iceberg catalog. Thread-safe; every method blocks. */
@@ -143,8 +133,7 @@ public final class IcebergCatalogClient {
 
   private <T> T callCatalog(Function<CatalogSession, T> call) {
     try {
-      return call.apply(
-          SESSIONS.get(key, _ -> openSession()));
+      return call.apply(SESSIONS.get(key, _ -> openSession()));
     } catch (QueryException failure) {
       throw failure;
     } catch (RuntimeException failure) {

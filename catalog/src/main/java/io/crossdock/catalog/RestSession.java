@@ -1,10 +1,10 @@
 package io.crossdock.catalog;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Catalog;
@@ -31,7 +31,11 @@ final class RestSession implements CatalogSession {
   RestSession(String name, Map<String, String> properties, FileIO fileIo) throws IOException {
     session =
         new RESTSessionCatalog(
-            config -> HTTPClient.builder(config).uri(config.get(CatalogProperties.URI)).withHeaders(RESTUtil.configHeaders(config)).build(),
+            config ->
+                HTTPClient.builder(config)
+                    .uri(config.get(CatalogProperties.URI))
+                    .withHeaders(RESTUtil.configHeaders(config))
+                    .build(),
             (_, _) -> fileIo);
     Map<String, String> allProperties = new HashMap<>(FIXED_PROPERTIES);
     allProperties.putAll(properties);
@@ -45,7 +49,9 @@ final class RestSession implements CatalogSession {
 
   @Override
   public Table loadTable(String namespace, String name) {
-    return session.loadTable(SessionContext.createEmpty(), TableIdentifier.of(Namespace.of(namespace.split("\\.", -1)), name));
+    return session.loadTable(
+        SessionContext.createEmpty(),
+        TableIdentifier.of(Namespace.of(namespace.split("\\.", -1)), name));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.crossdock.master.job;
 
-import io.crossdock.metastore.job.ForeignCommitStart;
-import io.crossdock.sql.Statement;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -23,6 +21,7 @@ import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.history.ValueErasure;
 import io.crossdock.metastore.job.DurableJob;
+import io.crossdock.metastore.job.ForeignCommitStart;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobRun;
 import io.crossdock.metastore.job.JobState;
@@ -46,6 +45,7 @@ import io.crossdock.scheduler.stage.JobSpec;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.scheduler.stage.RunningJob;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
@@ -263,14 +263,18 @@ final class RunExecution {
   }
 
   private void checkNoForeignCommit() {
-    if (log.readSnapshot().get(ForeignCommitStart.KEYSPACE, job.jobId()).equals(Optional.of(describeForeignCommit()))) {
+    if (log.readSnapshot()
+        .get(ForeignCommitStart.KEYSPACE, job.jobId())
+        .equals(Optional.of(describeForeignCommit()))) {
       throw new QueryException(
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
           "the run was interrupted while its INSERT committed in another catalog, which has all of its rows or none; check that before EXECUTE JOB");
     }
   }
 
-  /** No log entry is atomic with that commit, so its start must keep later epochs from repeating it. */
+  /**
+   * No log entry is atomic with that commit, so its start must keep later epochs from repeating it.
+   */
   private void recordForeignCommit(SqlTransaction transaction) {
     log.update(view -> {
       verifyOwnership(view);

@@ -1,8 +1,8 @@
 package io.crossdock.master.statement.foreign;
 
 import io.crossdock.catalog.FileLocations;
-import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.IcebergCatalogClient;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.metastore.transaction.ForeignCommit;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.ScanSource;

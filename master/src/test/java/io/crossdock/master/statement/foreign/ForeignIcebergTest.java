@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.foreign;
 
-import org.apache.iceberg.BaseTable;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
@@ -182,7 +182,9 @@ class ForeignIcebergTest {
   @Test
   void aJobNeverRepeatsACommitWhoseOutcomeIsUnknown() {
     Table table = catalog.createTable("nightly", SCHEMA, PartitionSpec.unpartitioned(), 2);
-    runSql(session, "CREATE JOB nightly AS $$ INSERT INTO lake.sales.nightly VALUES (1); INSERT INTO lake.sales.nightly VALUES (2) $$");
+    runSql(
+        session,
+        "CREATE JOB nightly AS $$ INSERT INTO lake.sales.nightly VALUES (1); INSERT INTO lake.sales.nightly VALUES (2) $$");
     runSql(session, "WAIT FOR JOB nightly");
     assertRows("SELECT id FROM lake.sales.nightly", "1", "2");
 
@@ -201,7 +203,8 @@ class ForeignIcebergTest {
   void readsAndAppendsThroughGlue() throws IOException {
     Table table = catalog.createTable("glued", SCHEMA, BY_HUB, 2);
     appendRows(table, "Kiel", "(1, 'Kiel', 10)");
-    try (MockGlue glue = new MockGlue(((BaseTable) table).operations().current().metadataFileLocation())) {
+    try (MockGlue glue =
+        new MockGlue(((BaseTable) table).operations().current().metadataFileLocation())) {
       runSql(session, "CREATE SECRET glue_key AS 'key-0815'");
       runSql(
           session,

@@ -1,9 +1,10 @@
 package io.crossdock.master.statement.foreign;
 
-import java.io.IOException;
 import static io.crossdock.master.statement.foreign.MockRestCatalog.sendResponse;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import tools.jackson.databind.JsonNode;
@@ -25,13 +26,18 @@ final class MockGlue implements AutoCloseable {
   private static final JsonMapper MAPPER = JsonMapper.shared();
   private static final String HIVE_TABLE = "{\"Name\": \"hive\"}";
 
-  private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-  private ObjectNode table = MAPPER.createObjectNode().put("Name", "parcels").put("Description", "kept");
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+  private ObjectNode table =
+      MAPPER.createObjectNode().put("Name", "parcels").put("Description", "kept");
   private int versionId;
   private Fault nextFault = Fault.NONE;
 
   MockGlue(String metadataLocation) throws IOException {
-    table.putObject("Parameters").put("table_type", "ICEBERG").put("metadata_location", metadataLocation);
+    table
+        .putObject("Parameters")
+        .put("table_type", "ICEBERG")
+        .put("metadata_location", metadataLocation);
     server.createContext("/", this::handleRequest);
     server.start();
   }
@@ -51,7 +57,8 @@ final class MockGlue implements AutoCloseable {
   private synchronized void handleRequest(HttpExchange exchange) throws IOException {
     JsonNode request = MAPPER.readTree(exchange.getRequestBody().readAllBytes());
     switch (exchange.getRequestHeaders().getFirst("X-Amz-Target")) {
-      case "AWSGlue.GetDatabases" -> sendResponse(exchange, 200, "{\"DatabaseList\": [{\"Name\": \"sales\"}]}");
+      case "AWSGlue.GetDatabases" ->
+          sendResponse(exchange, 200, "{\"DatabaseList\": [{\"Name\": \"sales\"}]}");
       case "AWSGlue.GetTables" ->
           sendResponse(
               exchange,
@@ -65,7 +72,10 @@ final class MockGlue implements AutoCloseable {
         if (name.equals("missing")) {
           sendError(exchange, 400, "EntityNotFoundException");
         } else {
-          sendResponse(exchange, 200, "{\"Table\": %s}".formatted(name.equals("hive") ? HIVE_TABLE : getTable()));
+          sendResponse(
+              exchange,
+              200,
+              "{\"Table\": %s}".formatted(name.equals("hive") ? HIVE_TABLE : getTable()));
         }
       }
     }
@@ -90,7 +100,8 @@ final class MockGlue implements AutoCloseable {
     }
   }
 
-  private static void sendError(HttpExchange exchange, int statusCode, String type) throws IOException {
+  private static void sendError(HttpExchange exchange, int statusCode, String type)
+      throws IOException {
     sendResponse(exchange, statusCode, "{\"__type\": \"%s\"}".formatted(type));
   }
 

@@ -155,8 +155,7 @@ final class MockRestCatalog implements AutoCloseable {
             .formatted(statusCode, type, message));
   }
 
-  static void sendResponse(HttpExchange exchange, int statusCode, String body)
-      throws IOException {
+  static void sendResponse(HttpExchange exchange, int statusCode, String body) throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(statusCode, 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));
