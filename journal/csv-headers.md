@@ -27,3 +27,4 @@ Markers of missing values (`n/a`, `#DIV/0!`), numbers with a unit and empty fiel
 ## Limits
 
 `Region,2024,2025` above numbers is data, and a file of only text needs `header`, unless declared columns have its names.
+Declared columns, as in `COPY`, accept no header without one of their names. `INSERT ... SELECT` declares none, so it takes `Kiel,pending` for a header, as its query does.

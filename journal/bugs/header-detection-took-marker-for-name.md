@@ -6,6 +6,6 @@
 
 **Cause.** Any text with a letter counted as a name, except a short list of markers, and above any declared type.
 
-**Fix.** A field is no evidence if it spells NULL or resembles its column's values. An invalid UUID, array or JSON value counts only beside a declared name. A time or UUID above its like contradicts a header. Such files are 22P04.
+**Fix.** A field is no evidence if it spells NULL or resembles its column's values. With declared columns, as in `COPY`, a header needs one of their names. A time or UUID above its like contradicts a header. Such files are 22P04.
 
 **Test.** `CsvInferenceTest.requiresHeaderOptionIfTypesDoNotDecide` and `invalidValueOfAnotherDeclaredTypeIsAHeaderOnlyBesideADeclaredName`.

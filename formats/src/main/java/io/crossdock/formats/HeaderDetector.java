@@ -43,7 +43,7 @@ final class HeaderDetector {
    * Returns true if the header of {@code layout} has the declared names, or text above a column of
    * numbers, dates or Booleans and no value that contradicts this.
    *
-   * @param columns the declared columns; if empty, the sample's values supply the types
+   * @param columns the declared columns; a header needs one of their names. If empty, the sample's values supply the types
    */
   static boolean hasHeader(FileLayout layout, List<TableColumn> columns) {
     TextRecord header = layout.header();
@@ -52,8 +52,8 @@ final class HeaderDetector {
     } else if (!columns.isEmpty() && header.getNames().equals(TextRecord.listNames(columns))) {
       return true;
     }
-    boolean hasDeclaredName = header.sharesName(TextRecord.listNames(columns));
-    return !hasDataValue(layout, header)
+    return (columns.isEmpty() || header.sharesName(TextRecord.listNames(columns)))
+        && !hasDataValue(layout, header)
         && IntStream.range(0, layout.columnCount())
             .anyMatch(index -> {
               String field = getField(header, index);
@@ -65,18 +65,9 @@ final class HeaderDetector {
                     && !resemblesValue(field, ColumnInference.inferType(values.getFirst()));
               }
               DataType type = columns.get(index).type();
-              return (hasDeclaredName || indicatesHeader(type))
-                  && !PostgresReading.isValidValue(field, type)
+              return !PostgresReading.isValidValue(field, type)
                   && !resemblesValue(field, type);
             });
-  }
-
-  /** An invalid UUID, array or JSON value cannot be told from a name. */
-  private static boolean indicatesHeader(DataType type) {
-    return type.isNumber()
-        || DateFormat.isDateType(type)
-        || type.kind() == TypeKind.TIME
-        || type.kind() == TypeKind.BOOLEAN;
   }
 
   /** Returns true if {@code field} can be a damaged value of {@code type}, or another spelling. */

@@ -110,7 +110,9 @@ class CsvInferenceTest {
     }
     assertThat(readRows(textColumns, "Hub,Code\nKiel,x\n")).containsExactly("Kiel|x");
     assertThat(readRows(HUB_COLUMNS, "Hub,Anzahl\nKiel,1\n")).containsExactly("Kiel|1");
-    assertThat(readRows(HUB_COLUMNS, "Ort,Anzahl\nUlm,5\n")).containsExactly("Ulm|5");
+    for (String content : List.of("Ort,Anzahl\nUlm,5\n", "Kiel,pending\nUlm,5\n")) {
+      assertThatThrownBy(() -> readRows(HUB_COLUMNS, content)).hasMessageContaining(HEADER_ERROR);
+    }
     assertThat(readRows(HUB_COLUMNS, "Kiel,4\nUlm,5\n")).containsExactly("Kiel|4", "Ulm|5");
   }
 

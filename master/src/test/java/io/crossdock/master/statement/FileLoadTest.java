@@ -108,9 +108,10 @@ final class FileLoadTest {
     runSql(session, "CREATE TABLE hubs (name text, gates int)");
     runSql(session, "CREATE TABLE cities (name text, city text)");
     String copy = "COPY %s FROM '%s' (FORMAT csv, HEADER auto)";
-    for (String content : List.of("Lager,Tore\nUlm,5\n", "Ulm,5\n")) {
+    for (String content : List.of("Name,Tore\nUlm,5\n", "Ulm,5\n")) {
       runSql(session, copy.formatted("hubs", writeFile(content)));
     }
+    assertRefused(copy.formatted("hubs", writeFile("Kiel,pending\nUlm,5\n")), HEADER_ERROR);
     runSql(session, copy.formatted("cities", writeFile("Name,City\nAnna,Kiel\n")));
     assertRefused(copy.formatted("cities", writeFile("Ben,Ulm\nAnna,Kiel\n")), HEADER_ERROR);
     assertThat(runSql(session, "TABLE hubs")).containsExactly("Ulm|5", "Ulm|5");
