@@ -130,9 +130,14 @@ The kept option has two thirds of the gain and changes no format. The simulation
 | 4 | 2.85 | 5.45 | 5,300 |
 | 6 | 2.78 | 5.45 | 7,700 |
 
-The heavy query gains nothing, so this was removed again. A slow worker must still serve its own output to all readers, whoever runs them.
+That model has a ninth of q10's real shuffle bytes. With all of them, and a request per 100 KB, four tasks per worker took 6.7 s instead of 7.7 s, and two took 8.2 s.
+**It was still removed.** The model's readers pull from the producers, but a shuffle of that size is [pushed to its reader](range-copies.md). A worker that takes over a task would read it from the slow holder,
+which on the trial's machines costs that holder about as much as running it. In the trial, the last reader of q10 ended up to 2.4 times as late as the median one, so a reader that asks the producers is worth building.
 
 ## Not done
 
 - Durable jobs and stages that read a shuffle have fixed tasks, for the reasons above.
+- **1,000 requests per query on 200 workers is out of reach for sizing.** By calculation, q10 and q11 shuffle about 2 GB there, which is 40,000 requests of 50 KB, and 4,800 on average over the mix.
+  Relays would send those bytes twice, and a fifth of the readers would take five times as long. These two queries must shuffle less.
+- A profile of a master's CPU time for 260,000 splits was flat: dispatch 40%, of which encoding is a part, claims 22%, and the new estimates of remaining work 3%. The target of 20 ms is still missed.
 - So `PendingTasks` and `TaskDivider` remain. `Hedging` remains until a late read of a segment goes to the other replica by itself.

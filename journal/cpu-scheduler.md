@@ -51,4 +51,4 @@ run (10.9 s, 2.03). Each cell has the medians of the query p95 and of the join's
   as fast it changes almost nothing. So it is an option and not the default, and the remedy for this run is less CPU time.
 - **Two heavy queries still share by attained time.** Arrival order is worse, because a medium or lighter heavy query then waits for the heaviest.
   Estimates would gain 19% at the measured speeds, 8% at twice and nothing at three times. They were not built: caches make a plan's cost far
-  less predictable than the simulated error.
+  less predictable than the simulated error. They were later built from [measured progress](remaining-work.md) instead.

@@ -11,13 +11,13 @@ No test showed this: the fault simulation has no durations, and one machine has 
 
 | Part | Model |
 | --- | --- |
-| Cores | Quanta of 5 ms. Streams first, then peers' requests, then the job with the least attained time |
+| Cores | Quanta of 5 ms, in the order of the real `RunQueue`, beside peers' requests. The calibration below had least attained time |
 | Machines | Speeds from 0.5 to 1. 6 to 14% stolen, and 20 to 50% in one of 40 periods of 3 to 10 s. Streams take 10% on 8% of them |
 | Links | 0.4 ms and an exponential 1 ms each way. 10 ns of CPU time per byte and 0.3 ms per request, on both machines |
 | Queries | 55% scan a 90th of the table, 38% a third, and 7% all of it, at 25 to 55 ns per row, with a shuffle of up to 0.3 bytes per row |
 | Answers | Each output carries the number of scanned rows that it covers. A result must cover the scan exactly |
 
-It has no disks, blob store, batch job, memory limits, worker slots, planning time or checkpoints. A master's events take no simulated time.
+It has no disks, blob store, memory limits, worker slots or planning time. A batch job, checkpoints and admission were [added later](remaining-work.md#results). A master's events take no simulated time.
 
 ## Calibration
 
@@ -47,4 +47,4 @@ With one of 200 workers five times slower, it gives 4.85 times the healthy stage
 
 ## Use
 
-`TimedSimulationTest` has the scenarios of CI. `TimedSimulationReport` prints the tables of [Replicas claim work](claims.md); its arguments name them.
+`TimedSimulationTest` has the scenarios of CI. `TimedSimulationReport` prints the tables of [Replicas claim work](claims.md) and of [the order of jobs](remaining-work.md); its arguments name them.

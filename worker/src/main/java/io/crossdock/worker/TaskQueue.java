@@ -82,8 +82,8 @@ final class TaskQueue<T> {
     slotsByClass[WorkloadClass.BATCH.ordinal()] = Math.min(batchMemorySlots, slotsPerJob);
     parallelSlotsByClass[WorkloadClass.BATCH.ordinal()] = Math.min(batchMemorySlots, 2 * coreCount);
     maxSlotsByClass = Arrays.stream(slotsByClass).map(slotCount -> 2 * slotCount).toArray();
-    // Long queries share the cores equally and so end together, up to minutes later. Only memory
-    // may therefore keep a new query from starting. See journal/trial-runs.md.
+    // The tasks of long queries can keep their slots for minutes while they wait for a core. Only
+    // memory may therefore keep a new query from starting. See journal/trial-runs.md.
     int queryIndex = WorkloadClass.INTERACTIVE.ordinal();
     maxSlotsByClass[queryIndex] = Math.max(maxSlotsByClass[queryIndex], memorySlots);
   }
