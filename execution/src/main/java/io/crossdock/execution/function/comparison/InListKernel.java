@@ -136,6 +136,10 @@ final class InListKernel implements Kernel {
         words[bit >>> 6] |= 1L << bit;
       }
       filter = words;
+      // A value that equals the word of any slot is then in the list.
+      for (int slot = 0; slot < slots.length; slot++) {
+        slotWords[slot] = slots[slot] == 0 ? sorted[0] : slotWords[slot];
+      }
     }
   }
 
@@ -156,9 +160,29 @@ final class InListKernel implements Kernel {
       candidateCount += (int) (words[bit >>> 6] >>> bit) & 1;
     }
     Arrays.fill(output, 0, rowCount, false);
-    for (int i = 0; i < candidateCount; i++) {
+    int missCount = matchHomeSlots(input, rows, candidateCount, output);
+    for (int i = 0; i < missCount; i++) {
       output[rows[i]] = containsRow(input, rows[i]);
     }
+  }
+
+  /** Keeps the {@code rows} that differ from their first slot. The cache misses overlap. */
+  private int matchHomeSlots(FlatVector input, int[] rows, int rowCount, boolean[] output) {
+    long[] words = slotWords;
+    int missCount = 0;
+    for (int i = 0; i < rowCount; i++) {
+      int row = rows[i];
+      long value = getLow(input, row);
+      long difference = words[getHomeSlot(value)] ^ value;
+      output[row] = true;
+      rows[missCount] = row;
+      missCount += (int) ((difference | -difference) >>> 63);
+    }
+    return missCount;
+  }
+
+  private int getHomeSlot(long word) {
+    return (int) (VectorHasher.hashLong(word) >>> 32) & (slots.length - 1);
   }
 
   private void lookUpMembers(boolean[] table, FlatVector input, int rowCount, boolean[] output) {
@@ -212,7 +236,7 @@ final class InListKernel implements Kernel {
 
   private int findSlot(long word, FlatVector vector, int row) {
     int mask = slots.length - 1;
-    int slot = (int) (VectorHasher.hashLong(word) >>> 32) & mask;
+    int slot = getHomeSlot(word);
     while (slots[slot] != 0
         && (slotWords[slot] != word
             || (!isWordExact
