@@ -43,7 +43,8 @@ final class HeaderDetector {
    * Returns true if the header of {@code layout} has the declared names, or text above a column of
    * numbers, dates or Booleans and no value that contradicts this.
    *
-   * @param columns the declared columns; a header needs one of their names. If empty, the sample's values supply the types
+   * @param columns the declared columns; a header needs one of their names. If empty, the sample's
+   *     values supply the types
    */
   static boolean hasHeader(FileLayout layout, List<TableColumn> columns) {
     TextRecord header = layout.header();
@@ -65,8 +66,7 @@ final class HeaderDetector {
                     && !resemblesValue(field, ColumnInference.inferType(values.getFirst()));
               }
               DataType type = columns.get(index).type();
-              return !PostgresReading.isValidValue(field, type)
-                  && !resemblesValue(field, type);
+              return !PostgresReading.isValidValue(field, type) && !resemblesValue(field, type);
             });
   }
 
