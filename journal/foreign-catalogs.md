@@ -37,6 +37,9 @@ So the foreign commit is deferred to the transaction's, which may have no other 
 PostgreSQL gets one `COPY` through the master. Parallel writers would need a staging table, the privilege to create it, and its cleanup after a failure.
 An Iceberg write logs no intent: after a crash between the foreign commit and the intent's removal, its abort would delete committed files.
 
+A job stores the plan of a table write for its next owner, but an exported snapshot ends with its master's connection, so such a run failed with 40001. A write that reads PostgreSQL now stores no plan, and starts again.
+Views can hide that source, so the statement is planned twice.
+
 A job's next owner would repeat a statement whose commit had succeeded. So a run logs the start of the foreign commit, and a later epoch that finds that entry fails the run. The window is the commit's duration.
 Resolving it needs a token per connector: PostgreSQL's `pg_xact_status`, or a property of Iceberg's snapshot that each attempt validates.
 

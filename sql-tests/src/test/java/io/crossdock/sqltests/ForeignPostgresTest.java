@@ -203,6 +203,33 @@ class ForeignPostgresTest {
     waitUntilDisconnected();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE OR REPLACE TABLE restarted AS TABLE %s", "INSERT INTO restarted TABLE %s", "MERGE INTO restarted r USING %s b ON r.id = b.id WHEN NOT MATCHED THEN INSERT VALUES (b.id)"})
+  void aJobReadsANewSnapshotAfterItsMasterFails(String write) throws IOException {
+    runSql(session, "DROP TABLE IF EXISTS restarted; CREATE TABLE restarted (id int)");
+    runPostgres(
+        """
+        DROP TABLE IF EXISTS changing CASCADE; CREATE TABLE changing AS SELECT 1 AS id;
+        CREATE VIEW blocked AS SELECT id FROM changing WHERE pg_advisory_xact_lock_shared(id) IS NOT NULL
+        """);
+    runPostgres("SELECT pg_advisory_lock(1)");
+    runSql(session, "CREATE JOB reload AS " + write.formatted("ops.public.blocked"));
+    waitUntil(() -> !runPostgres("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+    runPostgres("INSERT INTO changing VALUES (2)");
+
+    session.close();
+    cluster.restartNodes();
+    session = cluster.openSession("master-1");
+    runPostgres("SELECT pg_advisory_unlock(1)");
+    try {
+      runSql(session, "WAIT FOR JOB reload");
+    } finally {
+      runSql(session, "DROP JOB reload");
+    }
+    assertRows("TABLE restarted", "1", "2");
+    waitUntilDisconnected();
+  }
+
   @Test
   void thePasswordIsInNoPlanOrError() {
     assertThat(String.join("", runSql(session, "EXPLAIN ANALYZE TABLE ops.public.typed")))

@@ -22,6 +22,7 @@ import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.history.ValueErasure;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.job.ForeignCommitStart;
+import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobRun;
 import io.crossdock.metastore.job.JobState;
@@ -300,40 +301,46 @@ final class RunExecution {
             run.scheduledTime(),
             _ -> {});
     if (!SqlTransaction.isTableWrite(parsed.statement())) {
-      // A query asks for admission itself, and must not wait for this run's own permit.
-      permit.close();
-      queries.markPermitReleased();
-      log.update(view -> recordStart(view, null));
-      try (StatementResult result =
-          new StatementExecutor(services, transaction)
-              .execute(parsed, List.of(), scope, cancellation)) {
-        result.skipRows();
-      }
-      transaction.getStatementPin().widen();
-      transaction.refreshView();
-    } else {
-      scope.getForeignCatalogs().closeWith(transaction.getStatementPin());
-      Optional<WritePlan> plan =
-          run.planLocation() == null
-              ? createPlan(parsed, scope.suspendCompaction(parsed.statement(), transaction))
-              : Optional.of(loadPlan(run.planLocation()));
-      if (plan.isPresent()) {
-        runTasks(plan.get(), transaction);
-      }
+      executeWithoutStoredPlan(parsed, scope, transaction);
+      return;
     }
+    scope.getForeignCatalogs().closeWith(transaction.getStatementPin());
+    if (run.planLocation() != null) {
+      runTasks(loadPlan(run.planLocation()), transaction);
+      return;
+    }
+    // Planning can run a query, which must not wait for the batch permit that this run holds.
+    StatementScope planningScope =
+        scope.suspendCompaction(parsed.statement(), transaction).withSetting("workload_class", "interactive");
+    WritePlan.planWrite(runId, parsed, List.of(), planningScope, cancellation)
+        .ifPresent(plan -> {
+          if (scope.getForeignCatalogs().hasExportedSnapshot()) {
+            // No other master could continue this plan.
+            log.update(view -> Garbage.addDirectory(view, plan.getAbortDirectory()));
+            executeWithoutStoredPlan(parsed, scope, transaction);
+          } else {
+            storePlan(plan);
+            runTasks(plan, transaction);
+          }
+        });
   }
 
-  /** Plans the write, and makes the plan and its input files durable before any task runs. */
-  private Optional<WritePlan> createPlan(ParsedStatement parsed, StatementScope scope) {
-    // Planning can run a query, which must not wait for the batch permit that this run holds.
-    Optional<WritePlan> planned =
-        WritePlan.planWrite(
-            runId,
-            parsed,
-            List.of(),
-            scope.withSetting("workload_class", "interactive"),
-            cancellation);
-    planned.ifPresent(plan -> {
+  /** A later epoch executes such a statement from its start. */
+  private void executeWithoutStoredPlan(ParsedStatement parsed, StatementScope scope, SqlTransaction transaction) {
+    // A query asks for admission itself, and must not wait for this run's own permit.
+    permit.close();
+    queries.markPermitReleased();
+    log.update(view -> recordStart(view, null));
+    try (StatementResult result =
+        new StatementExecutor(services, transaction).execute(parsed, List.of(), scope, cancellation)) {
+      result.skipRows();
+    }
+    transaction.getStatementPin().widen();
+    transaction.refreshView();
+  }
+
+  /** Makes the plan and its input files durable before any task runs. */
+  private void storePlan(WritePlan plan) {
       String location =
           job.getPlanDirectory(run, services.context().config()) + "/epoch-" + lease.epoch();
       try {
@@ -353,8 +360,6 @@ final class RunExecution {
             .addTo(view, runId);
         view.put(DurablePin.KEYSPACE, runId, new DurablePin(plan.listReadVersions()));
       });
-    });
-    return planned;
   }
 
   private WritePlan loadPlan(String location) {

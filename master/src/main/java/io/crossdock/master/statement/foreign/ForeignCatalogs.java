@@ -42,6 +42,7 @@ public final class ForeignCatalogs {
 
   private final MasterContext context;
   private volatile boolean hasOwner;
+  private volatile boolean hasExportedSnapshot;
 
   public ForeignCatalogs(MasterContext context) {
     this.context = context;
@@ -60,7 +61,13 @@ public final class ForeignCatalogs {
     }
     PostgresDatabase database =
         (PostgresDatabase) requireNonNull(catalogs.get(source.endpoint().catalogName()));
+    hasExportedSnapshot = true;
     return callCancellably(() -> database.planSplits(source));
+  }
+
+  /** Returns whether a planned split is readable only while this master's connection is open. */
+  public boolean hasExportedSnapshot() {
+    return hasExportedSnapshot;
   }
 
   /** Returns what a query reads for {@code name}, after checking the user's privilege. */
