@@ -73,6 +73,15 @@ public final class StagingBlobStore extends ForwardingBlobStore {
           .executor(Runnable::run)
           .build();
 
+  /** See {@link #retainFiles}. */
+  private final Cache<String, byte[]> retainedContents =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHE_BYTES)
+          .<String, byte[]>weigher((location, content) -> location.length() + content.length)
+          .expireAfterWrite(RECENT_AGE)
+          .executor(Runnable::run)
+          .build();
+
   /** The files that their holders lacked. A reader tries the store first. */
   private final Cache<String, Boolean> unstagedLocations =
       Caffeine.newBuilder().maximumSize(UNSTAGED_LOCATION_COUNT).executor(Runnable::run).build();
@@ -97,6 +106,16 @@ public final class StagingBlobStore extends ForwardingBlobStore {
     StagingBuffer buffer = new StagingBuffer(this, name, holderKey);
     buffersByName.put(name, buffer);
     return buffer;
+  }
+
+  /** Keeps {@code files} readable for some minutes without the store, if the heap permits. */
+  public void retainFiles(Map<String, byte[]> files) {
+    retainedContents.putAll(files);
+  }
+
+  /** Ends {@link #retainFiles} for those of {@code locations} that it has. */
+  public void forgetFiles(List<String> locations) {
+    retainedContents.invalidateAll(locations);
   }
 
   /** Writes a file to its own location, although its buffer is open. */
@@ -251,6 +270,7 @@ public final class StagingBlobStore extends ForwardingBlobStore {
     StagingBuffer buffer = findBuffer(location);
     byte[] content = buffer == null ? null : buffer.findFile(location);
     content = content == null ? contents.getIfPresent(location) : content;
+    content = content == null ? retainedContents.getIfPresent(location) : content;
     if (content != null
         || !isRecent(location)
         || unstagedLocations.getIfPresent(location) != null) {

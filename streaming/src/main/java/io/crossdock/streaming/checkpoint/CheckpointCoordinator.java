@@ -140,7 +140,7 @@ public final class CheckpointCoordinator {
   private @Nullable List<DeploymentStart> firstStarts;
   private @Nullable UploadRecovery uploadRecovery;
 
-  /** The time since which a commit has been waiting for uploads. */
+  /** The time since which a commit has been waiting for uploads without progress. */
   private @Nullable Long uploadWaitMillis;
 
   private long intervalMillis;
@@ -342,8 +342,8 @@ public final class CheckpointCoordinator {
                   deployments.getWorkers().get(progressed.workerIndex()), progressed.error()));
       return;
     }
-    uploads.recordProgress(progressed);
-    if (uploadWaitMillis != null) {
+    if (uploads.recordProgress(progressed) && uploadWaitMillis != null) {
+      uploadWaitMillis = getNowMillis();
       requestTimer();
     }
     deadlineMillis = Math.min(deadlineMillis, getRetirementMillis());
@@ -489,6 +489,7 @@ public final class CheckpointCoordinator {
     }
     updateConfirmedTime();
     Deployment.IntervalSettings settings = advanceClocks(checkpointLog.getNextCheckpointId() + 1);
+    long nextIntervalMillis = Math.max(intervalMillis, uploads.getMinIntervalMillis());
     List<StreamCommand.Barrier> barriers = new ArrayList<>();
     Map<RunningDeployment, RuntimeException> errors = new LinkedHashMap<>();
     for (RunningDeployment deployment : idle) {
@@ -499,7 +500,7 @@ public final class CheckpointCoordinator {
                 .buildInterval(log, deployment.getInterval().checkpointId() + 1, settings);
         barriers.add(
             deployment.startCheckpoint(
-                next, startMillis, intervalMillis, history.getCheckpointTimeout()));
+                next, startMillis, nextIntervalMillis, history.getCheckpointTimeout()));
       } catch (OutputFailedException | TableCommitException e) {
         errors.put(deployment, e);
       }

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import com.google.common.collect.Maps;
 import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.ErrorRetraction;
@@ -139,6 +140,8 @@ public final class IcebergStreamTables implements StreamTables {
         var _ = ConcurrentCalls.mapAll(files.entrySet(), file -> writeUnstaged(staging, file));
       }
       buffer.releaseFiles(files);
+      // A commit can first read a manifest many checkpoints later, when it merges or expires it.
+      staging.retainFiles(Maps.filterKeys(files, location -> location.endsWith(".avro")));
     }
   }
 
@@ -152,6 +155,11 @@ public final class IcebergStreamTables implements StreamTables {
           "could not write table metadata %s: %s".formatted(file.getKey(), failure),
           failure);
     }
+  }
+
+  private PreparedCommit finishExpiry(TableStore.PreparedVersion expiry) {
+    warehouse.blobStore().getStaging().forgetFiles(expiry.unreferencedFiles());
+    return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
   }
 
   @Override
@@ -168,7 +176,7 @@ public final class IcebergStreamTables implements StreamTables {
     }
     TableStore.PreparedVersion expiry =
         store.prepareCommitAndExpire(baseLocation, change, RETAINED_SNAPSHOT_COUNT);
-    return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
+    return finishExpiry(expiry);
   }
 
   @Override
@@ -180,7 +188,7 @@ public final class IcebergStreamTables implements StreamTables {
             toTableChange(changes),
             toTableChange(compacted),
             RETAINED_SNAPSHOT_COUNT);
-    return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
+    return finishExpiry(expiry);
   }
 
   @Override
@@ -215,6 +223,7 @@ public final class IcebergStreamTables implements StreamTables {
     TableStore.PreparedVersion expiry =
         store.prepareEdit(
             commit.metadataLocation(), new TableEdit.ExpireSnapshots(Instant.MAX), true);
+    warehouse.blobStore().getStaging().forgetFiles(expiry.unreferencedFiles());
     return new PreparedCommit(
         expiry.metadataLocation(),
         Stream.concat(commit.unreferencedFiles().stream(), expiry.unreferencedFiles().stream())

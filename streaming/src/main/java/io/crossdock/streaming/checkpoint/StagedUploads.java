@@ -49,10 +49,11 @@ final class StagedUploads {
   /** Leaves time for a replay of the events up to twice {@link #MAX_AGE}. */
   private static final Duration MIN_RETENTION = Duration.ofHours(1);
 
-  /** These bound the undo records of one checkpoint and of the job in the masters' heaps. */
+  /** Bounds the size of one undo record. */
   private static final int MAX_STATE_CHANGE_COUNT = 2000;
 
-  private static final int MAX_EARLY_COMMIT_COUNT = 2000;
+  /** The checkpoints that wait for a store which is slower than the job's interval. */
+  private static final int BACKLOG_CHECKPOINT_COUNT = 20;
 
   /** {@code batchCounts} are by worker index. */
   private record EarlyCommit(
@@ -95,11 +96,31 @@ final class StagedUploads {
     holdVersion = getHoldVersion(snapshot);
   }
 
-  void recordProgress(UploadProgress progress) {
+  /** Returns true if a worker for which the next commit can wait has uploaded more. */
+  boolean recordProgress(UploadProgress progress) {
     int index = progress.workerIndex();
+    boolean hasAdvanced = uploadedCounts[index] < Math.min(requiredCounts[index], progress.uploadedCount());
     holderKeys.put(index, progress.holderKey());
     stagedCounts[index] = Math.max(stagedCounts[index], progress.stagedCount());
     uploadedCounts[index] = Math.max(uploadedCounts[index], progress.uploadedCount());
+    return hasAdvanced;
+  }
+
+  /**
+   * Returns the shortest interval for the next checkpoint. Early commits have no other backpressure,
+   * and each adds files that the store may be too slow to take.
+   */
+  long getMinIntervalMillis() {
+    return getBacklogMillis() / BACKLOG_CHECKPOINT_COUNT;
+  }
+
+  /** Returns the age of the oldest commit that is not uploaded, or 0. */
+  private long getBacklogMillis() {
+    return earlyCommits.stream()
+        .filter(commit -> !isUploaded(commit))
+        .findFirst()
+        .map(commit -> environment.getMonotonicMillis() - commit.commitMillis())
+        .orElse(0L);
   }
 
   /** Follows an acknowledgement, which can name a file of any staged batch. */
@@ -119,12 +140,7 @@ final class StagedUploads {
     if (holderKeys.isEmpty()
         || isHeld(snapshot)
         || snapshot.get(Replay.KEYSPACE, job.jobId()).isPresent()
-        || earlyCommits.stream().filter(commit -> !isUploaded(commit)).count()
-            >= MAX_EARLY_COMMIT_COUNT
-        || earlyCommits.stream()
-            .anyMatch(commit ->
-                environment.getMonotonicMillis() - commit.commitMillis() > MAX_AGE.toMillis()
-                    && !isUploaded(commit))) {
+        || getBacklogMillis() > MAX_AGE.toMillis()) {
       return false;
     }
     if (isReplayable == null) {

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,6 +113,10 @@ final class CheckpointSimulation {
 
   private final Map<NodeAddress, Long> stagerEpochs = new HashMap<>();
   private long outageEndMillis;
+
+  /** The batches that a worker uploads at once, every 1.5 s on average. */
+  private int maxUploadCount = Integer.MAX_VALUE;
+
   private boolean hasReplayed;
 
   CheckpointSimulation(long seed, boolean stagesFiles) {
@@ -126,7 +131,7 @@ final class CheckpointSimulation {
   void run() {
     store.update(CheckpointSimulation::createJob);
     if (stagesFiles) {
-      store.update(CheckpointSimulation::enableStaging);
+      store.update(transaction -> enableStaging(transaction, "2 seconds"));
       // A replay then takes several checkpoints.
       workers.setMaxRecordCount(3);
       for (long time = 0; time < FAULT_PHASE_MILLIS; time += 5000 + random.nextInt(30_000)) {
@@ -140,11 +145,7 @@ final class CheckpointSimulation {
     }
     long settledMillis = END_MILLIS;
     while (nowMillis < settledMillis) {
-      followLease();
-      Action action = actions.remove();
-      nowMillis = action.timeMillis();
-      action.body().run();
-      verifyInvariants();
+      runNextAction();
       if (settledMillis == END_MILLIS && nowMillis > FAULT_PHASE_MILLIS && isFullyCommitted()) {
         // Longer than any freeze, so that every superseded task has ended.
         settledMillis = nowMillis + 45_000;
@@ -153,6 +154,32 @@ final class CheckpointSimulation {
     assertThat(isFullyCommitted()).as("every event is committed after the faults end").isTrue();
     assertThat(topic.getEventIds()).as("the topic").doesNotHaveDuplicates();
     verifyNoFileLeaked();
+  }
+
+  /**
+   * Runs without faults for 3 minutes, with checkpoints that are faster than the uploads. Returns how
+   * long a statement then waits.
+   */
+  Duration measureStatementOnSlowStore() {
+    store.update(CheckpointSimulation::createJob);
+    store.update(transaction -> enableStaging(transaction, "100 milliseconds"));
+    maxUploadCount = 3;
+    nowMillis = FAULT_PHASE_MILLIS;
+    long startMillis = nowMillis + 180_000;
+    schedule(startMillis - nowMillis, () -> setStatus("view", StreamOutput.Status.PAUSED));
+    while (store.readSnapshot().get(StreamCatalog.OUTPUTS, "view").orElseThrow().isRunning()) {
+      runNextAction();
+    }
+    assertThat(runners).as("the epochs").hasSize(1);
+    return Duration.ofMillis(nowMillis - startMillis);
+  }
+
+  private void runNextAction() {
+    followLease();
+    Action action = actions.remove();
+    nowMillis = action.timeMillis();
+    action.body().run();
+    verifyInvariants();
   }
 
   private long getLogEndOffset() {
@@ -167,14 +194,14 @@ final class CheckpointSimulation {
         && OUTPUT_IDS.stream().allMatch(id -> committedCounts.getOrDefault(id, 0) == eventCount);
   }
 
-  private static void enableStaging(MetadataTransaction transaction) {
+  private static void enableStaging(MetadataTransaction transaction, String interval) {
     transaction.put(
         StreamCatalog.SOURCES,
         JOB_ID,
         transaction
             .get(StreamCatalog.SOURCES, JOB_ID)
             .orElseThrow()
-            .withOptions(Map.of(StreamOptions.CHECKPOINT_STORAGE, "workers")));
+            .withOptions(Map.of(StreamOptions.CHECKPOINT_STORAGE, "workers", StreamOptions.CHECKPOINT_INTERVAL, interval)));
   }
 
   private boolean isStoreAvailable() {
@@ -705,7 +732,7 @@ final class CheckpointSimulation {
           random.nextInt(3000),
           () -> {
             if (stager.equals(stagers.get(worker))) {
-              stager.uploadBatches();
+              stager.uploadBatches(maxUploadCount);
               repeatUploads(worker, stager);
             }
           });

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
@@ -31,6 +32,11 @@ class CheckpointSimulationTest {
   @Test
   void losesNoStagedCheckpointAndNeverGoesBack() {
     assertThat(runSimulations(true, 500)).as("the runs with a replay").isPositive();
+  }
+
+  @Test
+  void backlogOfASlowStoreStaysBounded() {
+    assertThat(new CheckpointSimulation(0, true).measureStatementOnSlowStore()).isLessThan(Duration.ofMinutes(1));
   }
 
   private static int runSimulations(boolean stagesFiles, long defaultSeedCount) {

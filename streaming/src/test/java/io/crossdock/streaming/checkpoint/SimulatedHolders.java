@@ -54,8 +54,9 @@ final class SimulatedHolders implements StagingEnvironment {
       sendProgress();
     }
 
-    void uploadBatches() {
-      while (uploadedCount < stagedCount
+    void uploadBatches(int maxCount) {
+      long endNumber = Math.min(stagedCount, uploadedCount + maxCount);
+      while (uploadedCount < endNumber
           && tryUpload(new BatchId(job, workerIndex, uploadedCount), holders.getFirst())) {
         uploadedCount++;
       }

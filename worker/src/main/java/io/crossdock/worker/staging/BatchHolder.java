@@ -43,8 +43,10 @@ public final class BatchHolder {
   private static final Logger LOG = LoggerFactory.getLogger(BatchHolder.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /** One round of concurrent uploads takes no further batch beyond this size. */
-  static final long UPLOAD_ROUND_BYTES = 8 << 20;
+  /** One round of concurrent uploads takes no further batch beyond one of these sizes. */
+  private static final long ROUND_BYTES = 8 << 20;
+
+  private static final int ROUND_FILE_COUNT = 256;
 
   private final WorkerContext worker;
   private final BatchStore store;
@@ -153,8 +155,9 @@ public final class BatchHolder {
     CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new)).join();
   }
 
-  static long countBytes(Map<String, byte[]> files) {
-    return files.values().stream().mapToLong(content -> content.length).sum();
+  static boolean isRoundFull(Map<String, byte[]> files) {
+    return files.size() >= ROUND_FILE_COUNT
+        || files.values().stream().mapToLong(content -> content.length).sum() >= ROUND_BYTES;
   }
 
   private List<BatchId> uploadBatches(UploadBatches request) {
@@ -166,7 +169,7 @@ public final class BatchHolder {
       if (files != null) {
         uploadedIds.add(id);
         round.putAll(files);
-        if (countBytes(round) >= UPLOAD_ROUND_BYTES) {
+        if (isRoundFull(round)) {
           uploadFiles(round);
           round.clear();
         }

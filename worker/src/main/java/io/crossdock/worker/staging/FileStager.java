@@ -229,10 +229,7 @@ public final class FileStager implements AutoCloseable {
           }
           round.add(batch);
           files.putAll(own);
-          batch =
-              BatchHolder.countBytes(files) < BatchHolder.UPLOAD_ROUND_BYTES
-                  ? unuploaded.poll()
-                  : null;
+          batch = BatchHolder.isRoundFull(files) ? null : unuploaded.poll();
         }
         uploadRound(files);
         synchronized (this) {
