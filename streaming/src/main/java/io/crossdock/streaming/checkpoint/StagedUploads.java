@@ -99,7 +99,8 @@ final class StagedUploads {
   /** Returns true if a worker for which the next commit can wait has uploaded more. */
   boolean recordProgress(UploadProgress progress) {
     int index = progress.workerIndex();
-    boolean hasAdvanced = uploadedCounts[index] < Math.min(requiredCounts[index], progress.uploadedCount());
+    boolean hasAdvanced =
+        uploadedCounts[index] < Math.min(requiredCounts[index], progress.uploadedCount());
     holderKeys.put(index, progress.holderKey());
     stagedCounts[index] = Math.max(stagedCounts[index], progress.stagedCount());
     uploadedCounts[index] = Math.max(uploadedCounts[index], progress.uploadedCount());
@@ -107,8 +108,8 @@ final class StagedUploads {
   }
 
   /**
-   * Returns the shortest interval for the next checkpoint. Early commits have no other backpressure,
-   * and each adds files that the store may be too slow to take.
+   * Returns the shortest interval for the next checkpoint. Early commits have no other
+   * backpressure, and each adds files that the store may be too slow to take.
    */
   long getMinIntervalMillis() {
     return getBacklogMillis() / BACKLOG_CHECKPOINT_COUNT;

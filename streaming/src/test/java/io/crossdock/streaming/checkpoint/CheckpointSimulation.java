@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +45,7 @@ import io.crossdock.streaming.placement.JobHistory;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -157,8 +157,8 @@ final class CheckpointSimulation {
   }
 
   /**
-   * Runs without faults for 3 minutes, with checkpoints that are faster than the uploads. Returns how
-   * long a statement then waits.
+   * Runs without faults for 3 minutes, with checkpoints that are faster than the uploads. Returns
+   * how long a statement then waits.
    */
   Duration measureStatementOnSlowStore() {
     store.update(CheckpointSimulation::createJob);
@@ -201,7 +201,12 @@ final class CheckpointSimulation {
         transaction
             .get(StreamCatalog.SOURCES, JOB_ID)
             .orElseThrow()
-            .withOptions(Map.of(StreamOptions.CHECKPOINT_STORAGE, "workers", StreamOptions.CHECKPOINT_INTERVAL, interval)));
+            .withOptions(
+                Map.of(
+                    StreamOptions.CHECKPOINT_STORAGE,
+                    "workers",
+                    StreamOptions.CHECKPOINT_INTERVAL,
+                    interval)));
   }
 
   private boolean isStoreAvailable() {

@@ -1,9 +1,9 @@
 package io.crossdock.streaming.checkpoint;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,8 @@ class CheckpointSimulationTest {
 
   @Test
   void backlogOfASlowStoreStaysBounded() {
-    assertThat(new CheckpointSimulation(0, true).measureStatementOnSlowStore()).isLessThan(Duration.ofMinutes(1));
+    assertThat(new CheckpointSimulation(0, true).measureStatementOnSlowStore())
+        .isLessThan(Duration.ofMinutes(1));
   }
 
   private static int runSimulations(boolean stagesFiles, long defaultSeedCount) {
