@@ -3,6 +3,7 @@ package io.crossdock.streaming.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,12 @@ class CheckpointSimulationTest {
   @Test
   void losesNoStagedCheckpointAndNeverGoesBack() {
     assertThat(runSimulations(true, 500)).as("the runs with a replay").isPositive();
+  }
+
+  @Test
+  void backlogOfASlowStoreStaysBounded() {
+    assertThat(new CheckpointSimulation(0, true).measureStatementOnSlowStore())
+        .isLessThan(Duration.ofMinutes(1));
   }
 
   private static int runSimulations(boolean stagesFiles, long defaultSeedCount) {
