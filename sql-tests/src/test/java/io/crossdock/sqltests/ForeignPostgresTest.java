@@ -204,7 +204,12 @@ class ForeignPostgresTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"CREATE OR REPLACE TABLE restarted AS TABLE %s", "INSERT INTO restarted TABLE %s", "MERGE INTO restarted r USING %s b ON r.id = b.id WHEN NOT MATCHED THEN INSERT VALUES (b.id)"})
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE restarted AS TABLE %s",
+        "INSERT INTO restarted TABLE %s",
+        "MERGE INTO restarted r USING %s b ON r.id = b.id WHEN NOT MATCHED THEN INSERT VALUES (b.id)"
+      })
   void aJobReadsANewSnapshotAfterItsMasterFails(String write) throws IOException {
     runSql(session, "DROP TABLE IF EXISTS restarted; CREATE TABLE restarted (id int)");
     runPostgres(

@@ -16,13 +16,13 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.DurablePin;
+import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.history.ValueErasure;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.job.ForeignCommitStart;
-import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobRun;
 import io.crossdock.metastore.job.JobState;
@@ -311,7 +311,9 @@ final class RunExecution {
     }
     // Planning can run a query, which must not wait for the batch permit that this run holds.
     StatementScope planningScope =
-        scope.suspendCompaction(parsed.statement(), transaction).withSetting("workload_class", "interactive");
+        scope
+            .suspendCompaction(parsed.statement(), transaction)
+            .withSetting("workload_class", "interactive");
     WritePlan.planWrite(runId, parsed, List.of(), planningScope, cancellation)
         .ifPresent(plan -> {
           if (scope.getForeignCatalogs().hasExportedSnapshot()) {
@@ -326,13 +328,15 @@ final class RunExecution {
   }
 
   /** A later epoch executes such a statement from its start. */
-  private void executeWithoutStoredPlan(ParsedStatement parsed, StatementScope scope, SqlTransaction transaction) {
+  private void executeWithoutStoredPlan(
+      ParsedStatement parsed, StatementScope scope, SqlTransaction transaction) {
     // A query asks for admission itself, and must not wait for this run's own permit.
     permit.close();
     queries.markPermitReleased();
     log.update(view -> recordStart(view, null));
     try (StatementResult result =
-        new StatementExecutor(services, transaction).execute(parsed, List.of(), scope, cancellation)) {
+        new StatementExecutor(services, transaction)
+            .execute(parsed, List.of(), scope, cancellation)) {
       result.skipRows();
     }
     transaction.getStatementPin().widen();
@@ -341,25 +345,25 @@ final class RunExecution {
 
   /** Makes the plan and its input files durable before any task runs. */
   private void storePlan(WritePlan plan) {
-      String location =
-          job.getPlanDirectory(run, services.context().config()) + "/epoch-" + lease.epoch();
-      try {
-        services.context().blobStore().writeAll(location, RecordCodec.encode(plan));
-      } catch (IOException e) {
-        throw new QueryException(
-            SqlState.IO_ERROR, "could not write %s: %s".formatted(location, e.getMessage()), e);
-      }
-      log.update(view -> {
-        recordStart(view, location);
-        new WriteIntent(
-                plan.getAbortDirectory(),
-                lease.masterName(),
-                lease.masterIncarnation(),
-                job.jobId(),
-                plan.getRewrittenTableId())
-            .addTo(view, runId);
-        view.put(DurablePin.KEYSPACE, runId, new DurablePin(plan.listReadVersions()));
-      });
+    String location =
+        job.getPlanDirectory(run, services.context().config()) + "/epoch-" + lease.epoch();
+    try {
+      services.context().blobStore().writeAll(location, RecordCodec.encode(plan));
+    } catch (IOException e) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not write %s: %s".formatted(location, e.getMessage()), e);
+    }
+    log.update(view -> {
+      recordStart(view, location);
+      new WriteIntent(
+              plan.getAbortDirectory(),
+              lease.masterName(),
+              lease.masterIncarnation(),
+              job.jobId(),
+              plan.getRewrittenTableId())
+          .addTo(view, runId);
+      view.put(DurablePin.KEYSPACE, runId, new DurablePin(plan.listReadVersions()));
+    });
   }
 
   private WritePlan loadPlan(String location) {
