@@ -347,7 +347,9 @@ public final class ParquetFileSet {
   static ColumnBounds findBounds(
       File file, ParquetFooter footer, RowGroupMetadata rowGroup, TableColumn column) {
     ParquetField field = ParquetFooter.findField(footer.fields(), column);
-    if (field == null) {
+    if (column.isMetadata()) {
+      return ColumnBounds.UNKNOWN;
+    } else if (field == null) {
       return ColumnBounds.ofConstant(getConstant(file, column));
     } else if (field.type().isNested() || column.type().isNested()) {
       return ColumnBounds.UNKNOWN;

@@ -37,6 +37,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -422,13 +423,19 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
     scope.getAccessControl().checkSuperuser("call " + functionName);
     markHiddenScanUnless(access -> access.canActAs(null));
     hasUnversionedInput = true;
+    Map<String, String> formatOptions = new LinkedHashMap<>(options);
+    formatOptions.remove(FilenameColumn.NAME);
+    return FilenameColumn.applyOption(createFileScan(functionName, pattern, formatOptions), options);
+  }
+
+  private Scan createFileScan(String functionName, String pattern, Map<String, String> options) {
     if (!functionName.equals("read_parquet")) {
       return resolveTextFiles(
           functionName.equals("read_csv") ? TextFormat.Kind.CSV : TextFormat.Kind.JSON,
           pattern,
           options);
     } else if (!options.isEmpty()) {
-      throw QueryException.createUnsupported("options of read_parquet");
+      throw QueryException.createUnsupported("an option of read_parquet other than filename");
     }
     return new Scan(
         new ScanSource.ParquetFiles(pattern),
