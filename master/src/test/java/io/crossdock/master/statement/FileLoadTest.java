@@ -114,36 +114,81 @@ final class FileLoadTest {
 
     assertThat(runSql(session, "SELECT * FROM %s ORDER BY id".formatted(source)))
         .containsExactly("1|1|" + first, "2|2|" + second, "3|1|" + first, "4|2|" + second);
-    assertThat(runSql(session, "SELECT filename, count(*) FROM %s GROUP BY 1 ORDER BY 1".formatted(source)))
+    assertThat(
+            runSql(
+                session,
+                "SELECT filename, count(*) FROM %s GROUP BY 1 ORDER BY 1".formatted(source)))
         .containsExactly(first + "|2", second + "|2");
-    assertThat(runSql(session, "SELECT sum(id) FROM %s WHERE filename = '%s'".formatted(source, second))).containsExactly("6");
-    assertThat(runSql(session, "SELECT id FROM %s WHERE filename NOT LIKE '%%/b.%%' AND day < 9".formatted(source)))
+    assertThat(
+            runSql(
+                session, "SELECT sum(id) FROM %s WHERE filename = '%s'".formatted(source, second)))
+        .containsExactly("6");
+    assertThat(
+            runSql(
+                session,
+                "SELECT id FROM %s WHERE filename NOT LIKE '%%/b.%%' AND day < 9"
+                    .formatted(source)))
         .containsExactlyInAnyOrder("1", "3");
-    assertThat(runSql(session, "SELECT min(filename), max(filename), count(filename) FROM " + source))
+    assertThat(
+            runSql(session, "SELECT min(filename), max(filename), count(filename) FROM " + source))
         .containsExactly(first + "|" + second + "|4");
-    assertThat(runSql(session, "SELECT id, row_number() OVER (PARTITION BY filename) FROM %s ORDER BY id".formatted(source)))
+    assertThat(
+            runSql(
+                session,
+                "SELECT id, row_number() OVER (PARTITION BY filename) FROM %s ORDER BY id"
+                    .formatted(source)))
         .containsExactly("1|2", "2|1", "3|1", "4|2");
-    assertThat(runSql(session, "SELECT * FROM %s WHERE id = 1".formatted(source.replace("true", "false")))).containsExactly("1|1");
-    assertThat(runSql(session, "SELECT id FROM %s ORDER BY filename DESC, id LIMIT 1".formatted(source))).containsExactly("2");
-    assertThat(runSql(session, "SELECT count(*) FROM %s WHERE filename IS NULL OR id = 1".formatted(source))).containsExactly("1");
-    runSql(session, "CREATE OR REPLACE TABLE loaded_files AS SELECT '%s' AS filename".formatted(first));
-    assertThat(runSql(session, "SELECT sum(id) FROM %s JOIN loaded_files USING (filename)".formatted(source))).containsExactly("4");
-    assertThat(runSql(session, "SELECT sum(id) FROM %s WHERE filename NOT IN (TABLE loaded_files)".formatted(source))).containsExactly("6");
+    assertThat(
+            runSql(
+                session,
+                "SELECT * FROM %s WHERE id = 1".formatted(source.replace("true", "false"))))
+        .containsExactly("1|1");
+    assertThat(
+            runSql(
+                session, "SELECT id FROM %s ORDER BY filename DESC, id LIMIT 1".formatted(source)))
+        .containsExactly("2");
+    assertThat(
+            runSql(
+                session,
+                "SELECT count(*) FROM %s WHERE filename IS NULL OR id = 1".formatted(source)))
+        .containsExactly("1");
+    runSql(
+        session,
+        "CREATE OR REPLACE TABLE loaded_files AS SELECT '%s' AS filename".formatted(first));
+    assertThat(
+            runSql(
+                session,
+                "SELECT sum(id) FROM %s JOIN loaded_files USING (filename)".formatted(source)))
+        .containsExactly("4");
+    assertThat(
+            runSql(
+                session,
+                "SELECT sum(id) FROM %s WHERE filename NOT IN (TABLE loaded_files)"
+                    .formatted(source)))
+        .containsExactly("6");
     assertRefused("SELECT * FROM " + source.replace("true", "'path'"), "true or false");
   }
 
-  private static void writeIds(Path file, String format, int firstId, int secondId) throws IOException {
+  private static void writeIds(Path file, String format, int firstId, int secondId)
+      throws IOException {
     switch (format) {
       case "csv" -> Files.writeString(file, "id\n%d\n%d\n".formatted(firstId, secondId));
-      case "json" -> Files.writeString(file, "{\"id\": %d} {\"id\": %d}".formatted(firstId, secondId));
-      default -> runSql(session, "COPY (SELECT * FROM (VALUES (%d), (%d)) t (id)) TO '%s' (FORMAT parquet)".formatted(firstId, secondId, file));
+      case "json" ->
+          Files.writeString(file, "{\"id\": %d} {\"id\": %d}".formatted(firstId, secondId));
+      default ->
+          runSql(
+              session,
+              "COPY (SELECT * FROM (VALUES (%d), (%d)) t (id)) TO '%s' (FORMAT parquet)"
+                  .formatted(firstId, secondId, file));
     }
   }
 
   @Test
   void filenameReplacesNoColumnOfTheFiles() throws IOException {
     assertRefused(
-        "SELECT * FROM read_csv('%s', filename => true)".formatted(writeFile("filename,size\na.txt,1\n")), "conflicts with the files' column");
+        "SELECT * FROM read_csv('%s', filename => true)"
+            .formatted(writeFile("filename,size\na.txt,1\n")),
+        "conflicts with the files' column");
   }
 
   @Test

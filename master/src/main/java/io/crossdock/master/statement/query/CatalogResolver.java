@@ -36,8 +36,8 @@ import io.crossdock.vector.text.ValueText;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -425,7 +425,8 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
     hasUnversionedInput = true;
     Map<String, String> formatOptions = new LinkedHashMap<>(options);
     formatOptions.remove(FilenameColumn.NAME);
-    return FilenameColumn.applyOption(createFileScan(functionName, pattern, formatOptions), options);
+    return FilenameColumn.applyOption(
+        createFileScan(functionName, pattern, formatOptions), options);
   }
 
   private Scan createFileScan(String functionName, String pattern, Map<String, String> options) {

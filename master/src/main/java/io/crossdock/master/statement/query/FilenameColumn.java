@@ -23,7 +23,9 @@ record FilenameColumn(Relation.Scan scanWithPath) implements RelationResolver {
     return switch (options.getOrDefault(NAME, "false").toLowerCase(Locale.ROOT)) {
       case "true" -> createView(scan);
       case "false" -> scan;
-      default -> throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "option filename must be true or false");
+      default ->
+          throw new QueryException(
+              SqlState.INVALID_PARAMETER_VALUE, "option filename must be true or false");
     };
   }
 
@@ -32,13 +34,19 @@ record FilenameColumn(Relation.Scan scanWithPath) implements RelationResolver {
     for (String name : List.of(NAME, TableColumn.FILE_PATH.name())) {
       if (names.contains(name)) {
         throw new QueryException(
-            SqlState.DUPLICATE_COLUMN, "option filename conflicts with the files' column \"%s\"".formatted(name));
+            SqlState.DUPLICATE_COLUMN,
+            "option filename conflicts with the files' column \"%s\"".formatted(name));
       }
     }
-    String items = names.stream().map(name -> QualifiedName.quoteIdentifier(name) + ", ").collect(Collectors.joining());
-    List<TableColumn> columns = Stream.concat(scan.columns().stream(), Stream.of(TableColumn.FILE_PATH)).toList();
+    String items =
+        names.stream()
+            .map(name -> QualifiedName.quoteIdentifier(name) + ", ")
+            .collect(Collectors.joining());
+    List<TableColumn> columns =
+        Stream.concat(scan.columns().stream(), Stream.of(TableColumn.FILE_PATH)).toList();
     return new Relation.View(
-        new ParsedQuery("SELECT %s%s AS %s FROM files".formatted(items, TableColumn.FILE_PATH.name(), NAME)),
+        new ParsedQuery(
+            "SELECT %s%s AS %s FROM files".formatted(items, TableColumn.FILE_PATH.name(), NAME)),
         new FilenameColumn(new Relation.Scan(scan.source(), columns)));
   }
 
