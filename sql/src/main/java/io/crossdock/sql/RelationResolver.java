@@ -57,6 +57,11 @@ public interface RelationResolver {
    */
   Relation resolveFiles(String functionName, String pattern, Map<String, String> options);
 
+  /** Returns the value of the first argument of a file function that is no literal. */
+  default String evaluatePath(String expressionSql) {
+    throw QueryException.createUnsupported("a computed path in this kind of statement");
+  }
+
   /** Returns a table of a catalog of CREATE CATALOG. */
   default Relation resolveForeignTable(ForeignName name) {
     throw QueryException.createUnsupported("a table of another catalog in this kind of statement");

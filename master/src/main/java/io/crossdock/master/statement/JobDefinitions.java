@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.sql.MissingComputedPathException;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
@@ -88,6 +89,8 @@ final class JobDefinitions {
       try {
         PlannedQuery.planStatement(
             statements.get(index), List.of(), scope.withPlanEvaluator(PlanEvaluator.DESCRIBING));
+      } catch (MissingComputedPathException _) {
+        // Each run computes its own path.
       } catch (QueryException e) {
         if (index == 0 || e.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED) {
           throw e;

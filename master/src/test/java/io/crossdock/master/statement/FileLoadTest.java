@@ -184,6 +184,38 @@ final class FileLoadTest {
   }
 
   @Test
+  void aJobComputesItsPathFromItsScheduledTime(@TempDir Path files) throws IOException {
+    writeIds(files.resolve("2026-03-01.csv"), "csv", 1, 2);
+    writeIds(files.resolve("2026-03-02.csv"), "csv", 3, 4);
+    runSql(session, "CREATE TABLE daily_ids (id int)");
+    runSql(
+        session,
+        "CREATE JOB load_day SCHEDULE '0 9 29 2 *' AS INSERT INTO daily_ids SELECT * FROM read_csv('%s/' || to_char(scheduled_time(), 'YYYY-MM-DD') || '.csv', header => true)"
+            .formatted(files));
+    runSql(session, "EXECUTE JOB load_day FOR TIMESTAMP '2026-03-02'");
+    runSql(session, "WAIT FOR JOB load_day");
+    assertThat(runSql(session, "TABLE daily_ids")).containsExactlyInAnyOrder("3", "4");
+    runSql(session, "EXECUTE JOB load_day FOR TIMESTAMP '2026-03-01'");
+    runSql(session, "WAIT FOR JOB load_day");
+    assertThat(runSql(session, "TABLE daily_ids")).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @Test
+  void aComputedPathIsOneConstantOutsideViews() throws IOException {
+    String query = "SELECT * FROM read_csv('' || '%s')".formatted(writeFile("id\n7\n"));
+    assertThat(runSql(session, query)).containsExactly("7");
+    assertRefused("CREATE VIEW computed AS " + query, "a computed path in a view");
+    assertRefused("SELECT * FROM read_csv(NULL)", "not NULL");
+    runSql(session, "CREATE TABLE paths AS SELECT 'a.csv' AS path");
+    assertRefused("SELECT * FROM read_csv((SELECT max(path || random()) FROM paths))", "not constant");
+    assertRefused("SELECT * FROM paths, read_csv(path)", "path");
+    runSql(session, "CREATE USER path_reader PASSWORD 'text'");
+    try (Session reader = cluster.openSession("master-1", "path_reader")) {
+      InProcessCluster.assertSqlState(reader, query, "42501");
+    }
+  }
+
+  @Test
   void filenameReplacesNoColumnOfTheFiles() throws IOException {
     assertRefused(
         "SELECT * FROM read_csv('%s', filename => true)"

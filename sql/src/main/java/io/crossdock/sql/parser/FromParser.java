@@ -368,12 +368,17 @@ final class FromParser {
     }
     SqlToken first = cursor.peekToken();
     parseExpression();
+    return new TableReference.Version(name, isTimestamp, getTextWithoutParameters(first, "AS OF")).toIdentifier();
+  }
+
+  /** Returns the text from {@code first} on, which the resolver evaluates without parameters. */
+  private String getTextWithoutParameters(SqlToken first, String feature) {
     for (SqlToken token = first; !token.equals(cursor.peekToken()); token = token.getNext()) {
       if (token.category == SqlToken.Category.PARAMETER) {
-        throw QueryException.createUnsupported("AS OF with a parameter");
+        throw QueryException.createUnsupported(feature + " with a parameter");
       }
     }
-    return new TableReference.Version(name, isTimestamp, cursor.getTextFrom(first)).toIdentifier();
+    return cursor.getTextFrom(first);
   }
 
   /** Both methods select each row independently, which is a valid result of either. */
@@ -411,7 +416,9 @@ final class FromParser {
       return cursor.expressionParser.functionParser.parseCall(List.of(name));
     }
     cursor.expectTokens("(");
-    String pattern = parseFileArgument(name);
+    SqlToken first = cursor.peekToken();
+    String literal = findStringLiteral(parseExpression());
+    String pattern = literal != null ? literal : getTextWithoutParameters(first, name);
     List<Map.Entry<String, String>> options = new ArrayList<>();
     while (cursor.acceptTokens(",")) {
       if (cursor.peekToken().category == SqlToken.Category.STRING) {
@@ -424,7 +431,7 @@ final class FromParser {
       options.add(Map.entry(optionName, parseFileArgument(name)));
     }
     cursor.expectTokens(")");
-    return new TableReference.Files(name, pattern, TokenCursor.collectOptions(options))
+    return new TableReference.Files(name, literal == null, pattern, TokenCursor.collectOptions(options))
         .toIdentifier();
   }
 
@@ -432,11 +439,18 @@ final class FromParser {
     if (cursor.isAt("true") || cursor.isAt("false")) {
       return cursor.readToken().image;
     }
-    if (SyntaxNodes.findConstruct(parseExpression()) instanceof Construct.Constant constant
-        && constant.kind() == Construct.ConstantKind.STRING) {
-      return constant.text();
+    String literal = findStringLiteral(parseExpression());
+    if (literal == null) {
+      throw QueryException.createUnsupported(functionName + " with options other than literals");
     }
-    throw QueryException.createUnsupported(functionName + " with arguments other than literals");
+    return literal;
+  }
+
+  private static @Nullable String findStringLiteral(SqlNode expression) {
+    return SyntaxNodes.findConstruct(expression) instanceof Construct.Constant constant
+            && constant.kind() == Construct.ConstantKind.STRING
+        ? constant.text()
+        : null;
   }
 
   private SqlNode parseWindowInput() throws ParseException {

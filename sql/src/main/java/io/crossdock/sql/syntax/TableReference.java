@@ -14,8 +14,8 @@ import org.apache.calcite.sql.SqlIdentifier;
 public sealed interface TableReference {
   record Named(QualifiedName name) implements TableReference {}
 
-  /** A call such as {@code read_parquet(pattern)}. */
-  record Files(String functionName, String pattern, Map<String, String> options)
+  /** A call such as {@code read_parquet(pattern)}. A computed {@code pattern} is SQL text. */
+  record Files(String functionName, boolean isComputed, String pattern, Map<String, String> options)
       implements TableReference {}
 
   /** A table as of the snapshot id or the time that {@code expressionSql} gives. */
@@ -43,11 +43,13 @@ public sealed interface TableReference {
                   + new Named(name).toIdentifier().getSimple();
           case Foreign(ForeignName name) ->
               Foreign.PREFIX + String.join("\0", name.catalog(), name.schema(), name.name());
-          case Files(String functionName, String pattern, Map<String, String> options) ->
+          case Files(String functionName, boolean isComputed, String pattern, Map<String, String> options) ->
               '\0'
                   + functionName
                   + '\0'
-                  + pattern
+                  + isComputed
+ + '\0'
+ + pattern
                   + options.entrySet().stream()
                       .map(option -> '\0' + option.getKey() + '\0' + option.getValue())
                       .collect(Collectors.joining());
@@ -69,10 +71,10 @@ public sealed interface TableReference {
       case 2 -> new Named(new QualifiedName(parts[0], parts[1]));
       default -> {
         Map<String, String> options = new LinkedHashMap<>();
-        for (int i = 3; i < parts.length; i += 2) {
+        for (int i = 4; i < parts.length; i += 2) {
           options.put(parts[i], parts[i + 1]);
         }
-        yield new Files(parts[1], parts[2], options);
+        yield new Files(parts[1], Boolean.parseBoolean(parts[2]), parts[3], options);
       }
     };
   }

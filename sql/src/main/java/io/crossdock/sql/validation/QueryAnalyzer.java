@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import io.crossdock.sql.MissingComputedPathException;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ForeignName;
 import io.crossdock.sql.ParsedQuery;
@@ -139,11 +140,7 @@ public final class QueryAnalyzer {
             case TableReference.Version version ->
                 resolver.resolveVersion(
                     version.name(), version.isTimestamp(), version.expressionSql());
-            case TableReference.Files(
-                    String functionName,
-                    String pattern,
-                    Map<String, String> options) ->
-                resolver.resolveFiles(functionName, pattern, options);
+            case TableReference.Files files -> resolveFiles(files);
           };
       resolved =
           switch (relation) {
@@ -158,6 +155,17 @@ public final class QueryAnalyzer {
       relations.put(identifier, resolved);
     }
     return resolved;
+  }
+
+  private Relation resolveFiles(TableReference.Files files) {
+    String pattern = files.isComputed() ? resolver.evaluatePath(files.pattern()) : files.pattern();
+    try {
+      return resolver.resolveFiles(files.functionName(), pattern, files.options());
+    } catch (QueryException failure) {
+      throw files.isComputed() && failure.getSqlState() == SqlState.UNDEFINED_FILE
+          ? new MissingComputedPathException(failure)
+          : failure;
+    }
   }
 
   private ResolvedRelation analyzeView(String identifier, Relation.View view) {

@@ -53,6 +53,7 @@ public final class ViewDependencies {
     LogicalPlan plan =
         new SqlPlanner(resolver, scope.getEvaluationContext(), new IdAllocator())
             .planQuery(query, List.of());
+    resolver.checkNoComputedPath();
     return new ResolvedView(
         plan.fields().stream().map(DataType.Field::name).toList(),
         new ViewBinding(

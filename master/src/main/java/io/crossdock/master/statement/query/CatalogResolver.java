@@ -76,6 +76,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
 
   private @Nullable PostgresCatalog postgresCatalog;
   private boolean hasUnversionedInput;
+  private boolean hasComputedPath;
   private boolean hasCheckedMissingColumns;
 
   public CatalogResolver(StatementScope scope) {
@@ -427,6 +428,32 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
     formatOptions.remove(FilenameColumn.NAME);
     return FilenameColumn.applyOption(
         createFileScan(functionName, pattern, formatOptions), options);
+  }
+
+  @Override
+  public String evaluatePath(String expressionSql) {
+    scope.getAccessControl().checkSuperuser("read server files");
+    hasComputedPath = true;
+    if (boundView != null) {
+      checkNoComputedPath();
+    }
+    PlanNode plan =
+        PlannedQuery.planQuery(new ParsedQuery("SELECT (%s)::text".formatted(expressionSql)), List.of(), scope).logical().root();
+    if (!LocalEvaluator.canEvaluate(plan)) {
+      throw QueryException.createUnsupported("a path that is not constant");
+    }
+    List<List<ScalarValue>> rows = LocalEvaluator.evaluateRows(plan, scope.getEvaluationContext());
+    if (rows.size() != 1 || !(rows.getFirst().getFirst() instanceof ScalarValue.BytesValue path)) {
+      throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "a path must be one value that is not NULL");
+    }
+    return path.toString();
+  }
+
+  /** In a view, the reader's settings could select a file that the view's owner reads for it. */
+  public void checkNoComputedPath() {
+    if (hasComputedPath) {
+      throw QueryException.createUnsupported("a computed path in a view");
+    }
   }
 
   private Scan createFileScan(String functionName, String pattern, Map<String, String> options) {
