@@ -76,13 +76,26 @@ No heavy query scanned a table after the kill. The 8 misses match one live query
 Serially on the idle cluster, q14, q14, q15, q15 built both tables twice, for 504 and 633 busy CPU-seconds. Only overlapping demands are merged, so **a later column still costs a rebuild.**
 A column could be added without stored positions if both builds shuffled a tie-breaker and sorted by it. That adds about 10% to every first build and halves the second; at the expected 20% of rebuilt rows it gains nothing.
 
-Three changes followed. None has been timed on separate machines.
+Three changes followed.
 
 | Finding | Change | Gain by itself |
 | --- | --- | --- |
 | The first nightly join shuffled all route plans for 44 CPU-seconds, and the build did it again for 87 | A batch job that would shuffle a whole table, of at least 256 MB per core, builds it at once. A query lets such a build finish if it is a third of what the query lacks | Scale 4, a full join of 10 columns, warm workers, one run each: the shuffle took 28.6 CPU-seconds, the build with the join 38.5, and a repeat 4.7. Two runs cost 43 instead of 67, and a single one 1.35 times as much, with 0.9 GB more sent |
 | A build's scan had fixed tasks, so each part waited for its slowest worker | Workers claim it, like any scan | Not measured |
 | Late tasks are repeated, so two attempts could write one bucket at once. Their pages would mix on both replicas and fail the checksums. This comes from reading the code | The stage that stores buckets is never repeated while it runs | Not reproduced |
+
+`fe9258ad` has all three, and faster kernels and plans, whose gains are not separated. The same machines and arrivals, without the kill; one run:
+
+| | `87608c35` | `fe9258ad` |
+| --- | ---: | ---: |
+| Waiting heavy joins released, s | 366 | 272 |
+| Backlog gone, s | About 500 | About 340 |
+| A part of the events under load, s; its task CPU-seconds | 16 to 38; 19 to 23 | 11 to 18; 15 to 18 |
+| First nightly join: s; shuffled GB, before compression | 355; 12.4 | 407; 4.1 |
+| Second nightly join, which builds its 11 columns, s | 230 | 90 |
+
+The first nightly join built half of the route plans before any query asked, and shuffled nothing beside the events' builds until 238 s. It ends later, because it waits for them in the batch class.
+The builds of the events still took 163 s for 182 task CPU-seconds, so they got a seventh of the cores as tasks.
 
 After a restart of all workers, only 112 to 118 of 128 buckets had two replicas. A worker's first repair skipped the peers that were not live yet, and the next one came 5 minutes later.
 It now tries those shards again every 5 s. A test shows that defect, but not that it caused the observation.
