@@ -91,7 +91,7 @@ benchmark ended without a report. None of its 453 statements failed, and each ma
 | Retried tasks; on 420 workers since the start | 67 | 28,000 of 206,000 |
 
 The bucketed copies did not stay complete: the leader logged 27 builds, most of them of the same parts, and the heavy queries shuffled between all pairs of workers. The starvation factor repeatedly reached 3.
-Nearly all retries belonged to q14, q15 and the nightly join, which read copies, and 25,000 were table scans. Each further missing bucket restarts every scan task of its part (`CopyOutput.shuffleBuckets`).
+Nearly all retries belonged to q14, q15 and the nightly join, which read copies, and 25,000 were table scans. Each further missing bucket restarts every scan task of its part (`ProjectionOutput.shuffleBuckets`).
 
 The likely cause is a feedback loop, which no experiment has confirmed. About 50 workers got no scans, close to the limit of an eighth for [slow workers](slow-workers.md). An avoided worker's buckets count as lost, and with an eighth avoided,
 one bucket in 64 has lost both holders: about six here. Each missing bucket makes queries and the builder scan the table, and that load makes other workers look slow.
@@ -100,7 +100,7 @@ The next step is to let an avoided worker keep its buckets, and run their tasks 
 ### Causes in the scheduler
 
 The guess above was incomplete. A bucket that is missing when a job starts costs one scan and no retry, so avoidance alone cannot explain the retries.
-Four defects each have a test in `CopyInputsTest` or `CopyPolicyTest` that failed before. Their shares of the 13.1 s are unknown.
+Four defects each have a test in `ProjectionInputsTest` or `CopyPolicyTest` that failed before. Their shares of the 13.1 s are unknown.
 
 | Defect | Change | Its own effect, in its test |
 | --- | --- | --- |

@@ -6,7 +6,7 @@
 
 **Cause.** The file ids came from a cached listing of the snapshot, and parts were matched to the statement's splits by path.
 
-**Fix.** `CopyOutput` computes the ids from the job's own splits, and drops a part that has another id for one of their paths. A split with a new content version renews the listing, so the copy is built again.
+**Fix.** `ProjectionOutput` computes the ids from the job's own splits, and drops a part that has another id for one of their paths. A split with a new content version renews the listing, so the copy is built again.
 Cost: one hash per scanned file in a job that reads a copy.
 
-**Test.** `CopyInputsTest.scansAFileWhoseContentVersionDiffersFromThatOfItsPart` and `CopyPolicyTest.anOverwrittenFileDoesNotHaveTheIdOfItsListing`.
+**Test.** `ProjectionInputsTest.scansAFileWhoseContentVersionDiffersFromThatOfItsPart` and `CopyPolicyTest.anOverwrittenFileDoesNotHaveTheIdOfItsListing`.

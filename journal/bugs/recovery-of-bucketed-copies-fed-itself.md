@@ -33,4 +33,4 @@ In one full test run of `a195f1c7`, the six fault scenarios logged 6 missing buc
 
 **Cost.** The two slow workers held both copies of some buckets, and now ran those tasks. A scan of this small table was faster. Hundreds of workers were not tested again.
 
-**Test.** `CopyInputsTest`, `EntryStoreTest` and `CopyPolicyTest`.
+**Test.** `ProjectionInputsTest`, `EntryStoreTest` and `CopyPolicyTest`.

@@ -37,7 +37,7 @@ class StoredSchemaTest {
   /** Only the job that builds a projection has these components, and no release has stored one. */
   private static final Set<String> UNSTORED_LINES =
       Set.of(
-          "Build.workerNamesByBucket: Map<Integer, String>", "CopyPart.directoryHashes: Set<Long>");
+          "Build.workerNamesByBucket: Map<Integer, String>", "ProjectionPart.directoryHashes: Set<Long>");
 
   private record CachedStage(
       int id,
@@ -72,6 +72,11 @@ class StoredSchemaTest {
     assertThat(RecordCodec.decode(RecordCodec.encode(plan), JobPlan.class)).isEqualTo(plan);
   }
 
+  /** No sealed interface has these records, so their names are not stored. */
+  private static String renameTypes(String line) {
+    return line.replace("BucketedCopy", "StageProjection").replace("CopyPart", "ProjectionPart");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5})
   void keepsEveryNameAndTypeOfARelease(int version) throws Exception {
@@ -82,6 +87,7 @@ class StoredSchemaTest {
             Files.readAllLines(
                 Path.of("src/test/resources/stored-schema-%d.txt".formatted(version))))
         .isNotEmpty()
+        .map(StoredSchemaTest::renameTypes)
         .filteredOn(line -> !currentLines.contains(line))
         .as("released names that need a @TypeTag or a migration")
         .isSubsetOf(Sets.union(MIGRATED_LINES, Sets.union(IGNORED_LINES, UNSTORED_LINES)));

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 final class ProjectionTest extends DerivedDataFixture {
 
   @Test
-  void joinsAndWritesReadCopiesOfAnyKeyType() {
+  void joinsAndWritesReadProjectionsOfAnyKeyType() {
     runSql(
         reference,
         "CREATE TABLE labels AS SELECT tag, owner, due, weight, 'class-' || id % 3 AS class FROM parcels WHERE id % 7 > 0");
@@ -144,7 +144,7 @@ final class ProjectionTest extends DerivedDataFixture {
   }
 
   @Test
-  void theCopyOfASkewedKeyIsNotRead() {
+  void theProjectionOfASkewedKeyIsNotRead() {
     runSql(
         reference,
         "CREATE TABLE visits AS SELECT CASE i % 2 WHEN 0 THEN 7 ELSE i * 7919 % 70001 END::text AS id, i FROM generate_series(1, 60000) t(i)");

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param isIndeterminate true if a rerun of a task can produce different rows
  * @param keepsPages true if the only partition key is an integer whose runs of consecutive values
  *     go to one partition. It is the same for all stages that one stage reads by partition
- * @param copy not null if workers may hold rows of the stage, which then has one consumer
+ * @param copy not null if workers may hold rows of the stage, which then has one consumer.
+ *     Stored plans have this name
  */
 public record Stage(
     int id,
@@ -34,7 +35,7 @@ public record Stage(
     boolean isIndeterminate,
     @Nullable RangePartitioning ranges,
     boolean keepsPages,
-    @Nullable BucketedCopy copy) {
+    @Nullable StageProjection copy) {
   /**
    * The function that returns the index of a row's range of a sort order. Its arguments are the
    * range count, the directions, the boundaries and the keys. Only the optimizer calls it.
@@ -50,8 +51,8 @@ public record Stage(
     this(id, root, partitionKeys, partitionCount, isIndeterminate, null, false, null);
   }
 
-  /** Returns this stage as an ordinary shuffle, which neither reads nor builds a copy. */
-  public Stage withoutCopy() {
+  /** Returns this stage as an ordinary shuffle, which neither reads nor builds a projection. */
+  public Stage withoutProjection() {
     return new Stage(
         id, root, partitionKeys, partitionCount, isIndeterminate, ranges, keepsPages, null);
   }

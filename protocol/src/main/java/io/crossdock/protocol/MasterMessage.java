@@ -7,7 +7,7 @@ import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
-import io.crossdock.protocol.derived.CopyExchange;
+import io.crossdock.protocol.derived.ProjectionExchange;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.WorkloadClass;
 import java.util.LinkedHashMap;
@@ -62,7 +62,7 @@ public sealed interface MasterMessage {
    *     took it
    * @param inlineLimitBytes an output up to this size is returned in {@code TaskFinished} and not
    *     stored
-   * @param copyExchanges by stage id, for this stage and its inputs if they have a bucketed copy
+   * @param projectionExchanges by stage id, for this stage and its inputs if they have a projection
    * @param rangeHolders by stage id, for this stage and its inputs if their outputs may be large
    */
   record StartStage(
@@ -78,7 +78,7 @@ public sealed interface MasterMessage {
       boolean hasSmallInputs,
       Replication replication,
       int inlineLimitBytes,
-      Map<Integer, CopyExchange> copyExchanges,
+      Map<Integer, ProjectionExchange> projectionExchanges,
       Map<Integer, RangeHolders> rangeHolders)
       implements MasterMessage {}
 

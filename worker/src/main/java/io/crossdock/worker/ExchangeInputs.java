@@ -13,10 +13,10 @@ import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.shuffle.PartitionFilter;
 import io.crossdock.execution.shuffle.RowPartitioner;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
-import io.crossdock.protocol.derived.CopyExchange;
+import io.crossdock.protocol.derived.ProjectionExchange;
 import io.crossdock.storage.Counter;
 import io.crossdock.worker.context.WorkerConfig;
 import java.util.ArrayDeque;
@@ -25,7 +25,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the input stages of one driver, with the rows that their bucketed copies supply. */
+/** Opens the input stages of one driver, with the rows that their projections supply. */
 final class ExchangeInputs {
   private static final Counter MISS_COUNT = Counter.forName("bucketed_copy_miss_count");
 
@@ -45,13 +45,13 @@ final class ExchangeInputs {
     store = task.worker.bucketStore();
   }
 
-  /** With a copy, {@code partitions} is one partition. */
+  /** With a projection, {@code partitions} is one partition. */
   SourceOperator openExchange(PlanNode.ExchangeRead read, PartitionRange partitions) {
-    CopyExchange exchange = task.message.copyExchanges().get(read.stageId());
+    ProjectionExchange exchange = task.message.projectionExchanges().get(read.stageId());
     if (exchange == null) {
       return task.inputs.openRead(read, partitions);
     }
-    BucketedCopy.Build build = exchange.getCopy().build();
+    StageProjection.Build build = exchange.getProjection().build();
     int bucket = partitions.first();
     if (build != null && build.buckets().containsHash(bucket)) {
       WorkerConfig config = task.worker.config();
@@ -87,7 +87,7 @@ final class ExchangeInputs {
     };
   }
 
-  private SourceOperator openBuckets(CopyExchange exchange, int bucket) {
+  private SourceOperator openBuckets(ProjectionExchange exchange, int bucket) {
     BucketScanner scanner =
         scannersByStageId.computeIfAbsent(
             exchange.stage().id(),
@@ -103,7 +103,7 @@ final class ExchangeInputs {
             .filter(part -> !part.shuffledBuckets().containsHash(bucket))
             .map(part ->
                 new BucketScanner.Bucket(
-                    new BucketId(part.partId(), bucket, exchange.getCopy().bucketCount()),
+                    new BucketId(part.partId(), bucket, exchange.getProjection().bucketCount()),
                     part.columns(),
                     part.runColumn()))
             .toList(),
@@ -115,21 +115,21 @@ final class ExchangeInputs {
     return new SegmentLostException(
         new SegmentId(
             task.message.jobId(),
-            new CopyExchange.MissingBucket(id.partId(), id.bucket()).formatSegmentName()),
+            new ProjectionExchange.MissingBucket(id.partId(), id.bucket()).formatSegmentName()),
         "no replica has supplied %s: %s".formatted(id.getLocation(), cause.getMessage()));
   }
 
   /**
-   * Returns the rows of the stage's own scan, without those that its consumer reads from a copy.
+   * Returns the rows of the stage's own scan, without those that its consumer reads from a projection.
    */
-  SourceOperator removeCopiedRows(SourceOperator rows) {
-    CopyExchange exchange = task.message.copyExchanges().get(task.message.stage().id());
+  SourceOperator removeProjectedRows(SourceOperator rows) {
+    ProjectionExchange exchange = task.message.projectionExchanges().get(task.message.stage().id());
     if (exchange == null) {
       return rows;
     }
     int taskIndex = task.assignment.attempt().taskIndex();
-    int bucketCount = exchange.getCopy().bucketCount();
-    for (CopyExchange.PartTasks part : exchange.parts()) {
+    int bucketCount = exchange.getProjection().bucketCount();
+    for (ProjectionExchange.PartTasks part : exchange.parts()) {
       if (taskIndex >= part.firstTask()
           && taskIndex < part.endTask()
           && part.shuffledBuckets().streamShards().count() < bucketCount) {

@@ -123,7 +123,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
         ranges == null || scan.isReplicated()
             ? scan
             : ranges.restrictScan(scan, partitions.first());
-    return exchanges.removeCopiedRows(
+    return exchanges.removeProjectedRows(
         new CountingSource(
             scanMorsels(
                 scan,

@@ -7,7 +7,7 @@ import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.LiveJobs;
 import io.crossdock.protocol.WorkerMessage.Register;
-import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.protocol.derived.BucketReport;
 import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.protocol.placement.ShardReport;
 import io.crossdock.rpc.Connection;
@@ -56,7 +56,7 @@ final class FakeMaster implements AutoCloseable {
           }
         });
     transport.registerHandler(EntryReport.class, (_, _) -> {});
-    transport.registerHandler(CopyReport.class, (_, _) -> {});
+    transport.registerHandler(BucketReport.class, (_, _) -> {});
     transport.registerHandler(ShardReport.class, (_, _) -> {});
     transport.startAccepting();
   }

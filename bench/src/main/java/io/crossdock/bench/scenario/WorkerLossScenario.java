@@ -67,7 +67,7 @@ final class WorkerLossScenario extends FreightScenario {
     double endSeconds = interval.getEndSeconds();
     try (SqlClient client = cluster.createClient();
         SqlClient batchClient = cluster.createClient()) {
-      // With bucketed copies, the join has no shuffle that the kill could affect.
+      // With projections, the join has no shuffle that the kill could affect.
       batchClient.executeSql("SET disabled_rewrites = 'bucketed_copies'");
       Progress.printStep("Running %d connections for %.0f s", connectionCount, endSeconds);
       RunClock clock = new RunClock();

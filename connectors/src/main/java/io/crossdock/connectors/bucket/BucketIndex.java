@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * Describes the bytes of one bucket of a {@link CopyPart}. The bucket starts with the length and
+ * Describes the bytes of one bucket of a {@link ProjectionPart}. The bucket starts with the length and
  * the checksum of the encoded index, and the index. The extents follow, column by column.
  *
  * @param runValues the bucket has the run column as indexes into these values

@@ -1,7 +1,7 @@
 package io.crossdock.connectors.bucket;
 
 import io.crossdock.execution.hash.BucketSorter;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
@@ -39,7 +39,7 @@ final class BucketRows {
     this.runColumnIndex = runColumnIndex;
     this.sortKeyIndex = sortKeyIndex;
     this.expectedRowCount = expectedRowCount;
-    for (int run = 0; run < (runColumnIndex < 0 ? 1 : CopyPart.MAX_RUN_COUNT); run++) {
+    for (int run = 0; run < (runColumnIndex < 0 ? 1 : ProjectionPart.MAX_RUN_COUNT); run++) {
       runs.add(new RowBuffer(types));
     }
   }
@@ -56,7 +56,7 @@ final class BucketRows {
     }
     int[] values = ((IntVector) batch.getColumn(runColumnIndex)).getValues();
     for (int row = 0; row < count; row++) {
-      runIndexes[row] = Math.min(values[row], CopyPart.MAX_RUN_COUNT - 1);
+      runIndexes[row] = Math.min(values[row], ProjectionPart.MAX_RUN_COUNT - 1);
     }
     int[] rows = runSorter.sortRows(runIndexes, count, 0, 0, runs.size());
     for (int run = 0; run < runs.size(); run++) {

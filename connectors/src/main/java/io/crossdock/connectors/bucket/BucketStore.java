@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * blocks.
  */
 public interface BucketStore {
-  /** Names one bucket of a {@link CopyPart}. */
+  /** Names one bucket of a {@link ProjectionPart}. */
   record BucketId(String partId, int bucket, int bucketCount) {
     public static String formatPartLocation(String partId) {
       return Blob.DERIVED_PREFIX + partId;

@@ -6,8 +6,8 @@ import io.crossdock.connectors.bucket.BucketStore.BucketId;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.shuffle.RowPartitioner;
-import io.crossdock.plan.BucketedCopy;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.StageProjection;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
@@ -63,12 +63,12 @@ public final class BucketWriter implements Operator {
    * hot key do.
    */
   public BucketWriter(
-      BucketedCopy.Build build,
+      StageProjection.Build build,
       int bucket,
       long maxMemoryBytes,
       BucketStore store,
       OperatorContext context) {
-    CopyPart part = build.part();
+    ProjectionPart part = build.part();
     id = new BucketId(part.id(), bucket, part.bucketCount());
     maxRowCount = build.maxBucketRowCount();
     this.maxMemoryBytes = maxMemoryBytes;

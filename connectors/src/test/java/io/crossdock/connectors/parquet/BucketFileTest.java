@@ -15,13 +15,13 @@ import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.execution.operator.BatchSource;
 import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.SourceOperator;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.scan.ShardSet;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.IoClass;
 import io.crossdock.vector.DataType;
@@ -198,8 +198,8 @@ final class BucketFileTest implements BucketStore {
       @Nullable TableColumn runColumn,
       List<RowBatch> batches,
       long maxMemoryBytes) {
-    CopyPart part =
-        new CopyPart(
+    ProjectionPart part =
+        new ProjectionPart(
             "part-" + bytesById.size(),
             0,
             "table",
@@ -209,7 +209,7 @@ final class BucketFileTest implements BucketStore {
             1,
             List.of(),
             0);
-    BucketedCopy.Build build = new BucketedCopy.Build(part, ShardSet.ALL, Long.MAX_VALUE);
+    StageProjection.Build build = new StageProjection.Build(part, ShardSet.ALL, Long.MAX_VALUE);
     assertThat(
             readRows(
                 new Pipeline(

@@ -45,7 +45,7 @@ public final class RowPartitioner {
     this.keepsPages = keepsPages;
   }
 
-  /** Returns whether {@code keyTypes} allow {@code keepsPages}. A bucketed copy then uses it. */
+  /** Returns whether {@code keyTypes} allow {@code keepsPages}. A projection then uses it. */
   public static boolean canKeepPages(List<DataType> keyTypes) {
     return keyTypes.size() == 1 && IntegerColumns.isSupported(keyTypes.getFirst());
   }

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares plans on bucketed copies, cached hash tables and buckets with plans that shuffle and
+ * Compares plans on projections, cached hash tables and buckets with plans that shuffle and
  * build.
  */
 final class ShuffleAvoidanceResultTest {

@@ -1,10 +1,10 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.protocol.derived.CopyDemand;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.plan.table.ProjectionPart;
+import io.crossdock.protocol.derived.ProjectionDemand;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,16 +40,16 @@ final class BuildSeries {
 
   /** One demand, resolved against the current version of its table. */
   record Request(
-      CopyDemand demand,
+      ProjectionDemand demand,
       ProjectionPolicy.Scan scan,
       ScanSource source,
       SnapshotFiles snapshot,
-      CompletableFuture<CopyDemand.Reply> reply) {
+      CompletableFuture<ProjectionDemand.Reply> reply) {
     boolean isBatch() {
       return demand.workloadClass() == WorkloadClass.BATCH;
     }
 
-    boolean canRead(CopyPart part) {
+    boolean canRead(ProjectionPart part) {
       return part.columns().containsAll(scan.columns())
           && part.files().stream().anyMatch(scan::hasFile);
     }
@@ -60,26 +60,26 @@ final class BuildSeries {
    *
    * @param preemption completes when a query waits behind a build in the batch class
    */
-  record Step(BucketedCopy.Build build, Request request, CompletableFuture<Boolean> preemption) {}
+  record Step(StageProjection.Build build, Request request, CompletableFuture<Boolean> preemption) {}
 
-  private record Candidate(Request request, List<BucketedCopy.Build> builds) {}
+  private record Candidate(Request request, List<StageProjection.Build> builds) {}
 
   /** Returns the builds that a request lacks, given that the parts have all their buckets. */
-  private final BiFunction<Request, Collection<HeldPart>, List<BucketedCopy.Build>> planner;
+  private final BiFunction<Request, Collection<HeldPart>, List<StageProjection.Build>> planner;
 
   private final List<Request> requests = new ArrayList<>();
 
   /** They count as complete, because the workers report their buckets only a moment later. */
-  private final Map<String, CopyPart> builtPartsById = new LinkedHashMap<>();
+  private final Map<String, ProjectionPart> builtPartsById = new LinkedHashMap<>();
 
   private @Nullable Step running;
   private double shuffledBytes;
 
-  BuildSeries(BiFunction<Request, Collection<HeldPart>, List<BucketedCopy.Build>> planner) {
+  BuildSeries(BiFunction<Request, Collection<HeldPart>, List<StageProjection.Build>> planner) {
     this.planner = planner;
   }
 
-  private static double estimateBytes(List<BucketedCopy.Build> builds) {
+  private static double estimateBytes(List<StageProjection.Build> builds) {
     return builds.stream()
         .mapToDouble(build ->
             build.part().rowCount()
@@ -90,7 +90,7 @@ final class BuildSeries {
         .sum();
   }
 
-  private List<BucketedCopy.Build> planBuilds(Request request) {
+  private List<StageProjection.Build> planBuilds(Request request) {
     return planner.apply(
         request,
         builtPartsById.values().stream()
@@ -104,7 +104,7 @@ final class BuildSeries {
 
   /** Replies at once, unless the statement should wait instead of shuffling the rows itself. */
   void addRequest(Request request) {
-    List<BucketedCopy.Build> builds = planBuilds(request);
+    List<StageProjection.Build> builds = planBuilds(request);
     double byteCount = request.demand().shuffledBytes();
     if (builds.isEmpty()) {
       sendReply(request);
@@ -125,7 +125,7 @@ final class BuildSeries {
 
   /** A batch build continues if it is a large share of what the query lacks. */
   private static boolean shouldPreempt(
-      Step step, Request request, List<BucketedCopy.Build> builds) {
+      Step step, Request request, List<StageProjection.Build> builds) {
     return step.request().isBatch()
         && !request.isBatch()
         && (!request.canRead(step.build().part())
@@ -137,11 +137,11 @@ final class BuildSeries {
     request
         .reply()
         .complete(
-            new CopyDemand.Reply(
+            new ProjectionDemand.Reply(
                 true,
                 builtPartsById.values().stream()
                     .filter(request::canRead)
-                    .map(CopyPart::id)
+                    .map(ProjectionPart::id)
                     .toList()));
   }
 
@@ -156,7 +156,7 @@ final class BuildSeries {
   @Nullable Step startNextStep() {
     List<Candidate> candidates = new ArrayList<>();
     for (Request request : List.copyOf(requests)) {
-      List<BucketedCopy.Build> builds = planBuilds(request);
+      List<StageProjection.Build> builds = planBuilds(request);
       if (builds.isEmpty()) {
         requests.remove(request);
         sendReply(request);

@@ -10,7 +10,7 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.protocol.derived.CopyDemand;
+import io.crossdock.protocol.derived.ProjectionDemand;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
@@ -68,7 +68,7 @@ final class DeclaredProjections implements AutoCloseable {
     IcebergTable table = catalog.tables.loadTable(source.metadataLocation());
     if (!table.getBucketKeys().isEmpty()) {
       catalog.publishDemand(
-          new CopyDemand(
+          new ProjectionDemand(
               0,
               ProjectionBuilder.createScan(source, table.getColumns()),
               table.getBucketKeys(),

@@ -8,8 +8,8 @@ import io.crossdock.metadata.MetadataLog;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
-import io.crossdock.protocol.derived.CopyDemand;
-import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.protocol.derived.ProjectionDemand;
+import io.crossdock.protocol.derived.BucketReport;
 import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -64,7 +64,7 @@ public final class DerivedCatalog implements AutoCloseable {
     this.scheduler = scheduler;
     this.peers = peers;
     log = context.log();
-    registry = new PartRegistry(log, this, scheduler.getCopyInventory());
+    registry = new PartRegistry(log, this, scheduler.getProjectionInventory());
     builder = new ProjectionBuilder(context, this, registry);
     declaredProjections = new DeclaredProjections(log, this);
     workers.addListener(registry);
@@ -74,13 +74,13 @@ public final class DerivedCatalog implements AutoCloseable {
         EntryReport.class,
         (report, origin) -> inventory.applyReport(origin.getConnection(), report));
     transport.registerHandler(
-        CopyReport.class,
+        BucketReport.class,
         (report, origin) ->
             workers
                 .findWorker(origin.getConnection())
-                .ifPresent(worker -> scheduler.getCopyInventory().applyReport(worker, report)));
+                .ifPresent(worker -> scheduler.getProjectionInventory().applyReport(worker, report)));
     transport.registerHandler(
-        CopyDemand.class,
+        ProjectionDemand.class,
         (demand, origin) -> builder.handleDemand(demand).thenAccept(origin::reply));
   }
 
@@ -124,15 +124,15 @@ public final class DerivedCatalog implements AutoCloseable {
   }
 
   /** Returns the leader's reply. The others answer at once. Never blocks. */
-  CompletableFuture<CopyDemand.Reply> publishDemand(CopyDemand demand) {
+  CompletableFuture<ProjectionDemand.Reply> publishDemand(ProjectionDemand demand) {
     if (log.isLeader()) {
       return builder.handleDemand(demand);
     }
-    CompletableFuture<CopyDemand.Reply> leaderReply = new CompletableFuture<>();
+    CompletableFuture<ProjectionDemand.Reply> leaderReply = new CompletableFuture<>();
     CompletableFuture.allOf(
             peers.get().stream()
                 .map(peer ->
-                    peer.request(Lane.QUERY, demand, CopyDemand.Reply.class, BUILD_TIMEOUT)
+                    peer.request(Lane.QUERY, demand, ProjectionDemand.Reply.class, BUILD_TIMEOUT)
                         .thenAccept(response -> {
                           if (response.message().isFromLeader()) {
                             leaderReply.complete(response.message());
@@ -145,7 +145,7 @@ public final class DerivedCatalog implements AutoCloseable {
 
   /** Returns false unless the workers soon report all buckets of these built parts. Blocks. */
   boolean waitForParts(List<String> partIds) {
-    return scheduler.getCopyInventory().waitForParts(partIds, REPORT_TIMEOUT);
+    return scheduler.getProjectionInventory().waitForParts(partIds, REPORT_TIMEOUT);
   }
 
   @Override

@@ -8,13 +8,13 @@ import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.protocol.derived.LiveParts;
 import io.crossdock.rpc.Lane;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
-import io.crossdock.scheduler.stage.CopyInventory;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.scheduler.stage.ProjectionInventory;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,8 +43,8 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
 
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Logger LOGGER = LoggerFactory.getLogger(PartRegistry.class);
-  private static final Keyspace<CopyPart> KEYSPACE =
-      new Keyspace<>("projection_parts", CopyPart.class);
+  private static final Keyspace<ProjectionPart> KEYSPACE =
+      new Keyspace<>("projection_parts", ProjectionPart.class);
 
   /** The rest of the workers' stores is for the tables' own files. */
   private static final double MAX_STORE_SHARE = 0.6;
@@ -54,7 +54,7 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
 
   private final MetadataLog log;
   private final DerivedCatalog catalog;
-  private final CopyInventory inventory;
+  private final ProjectionInventory inventory;
   private final PeriodicTask task = new PeriodicTask();
   private final Set<LiveWorker> workers = new HashSet<>();
   private final PartUsage usage = new PartUsage(System::currentTimeMillis);
@@ -65,14 +65,14 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
   private long keyspaceVersion = -1;
   private LiveParts liveParts = new LiveParts(0, Set.of());
 
-  PartRegistry(MetadataLog log, DerivedCatalog catalog, CopyInventory inventory) {
+  PartRegistry(MetadataLog log, DerivedCatalog catalog, ProjectionInventory inventory) {
     this.log = log;
     this.catalog = catalog;
     this.inventory = inventory;
   }
 
   /** Requires that the local log is current, because workers delete the parts that it lacks. */
-  void start(Consumer<CopyPart> evictionListener) {
+  void start(Consumer<ProjectionPart> evictionListener) {
     log.addListener(this::publishParts);
     publishParts(log.getLocalSnapshot());
     task.start(
@@ -88,7 +88,7 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
     long version = snapshot.getVersion(KEYSPACE.name(), null);
     if (version > keyspaceVersion) {
       keyspaceVersion = version;
-      Map<String, CopyPart> parts = snapshot.list(KEYSPACE);
+      Map<String, ProjectionPart> parts = snapshot.list(KEYSPACE);
       inventory.setParts(parts);
       liveParts = new LiveParts(snapshot.getIndex(), Set.copyOf(parts.keySet()));
       workers.forEach(this::sendParts);
@@ -113,7 +113,7 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
   }
 
   /** Must precede the first bucket of {@code part}. Blocks. */
-  void addPart(CopyPart part) {
+  void addPart(ProjectionPart part) {
     log.update(transaction -> transaction.put(KEYSPACE, part.id(), part));
     publishParts(log.getLocalSnapshot());
   }
@@ -135,7 +135,7 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
   }
 
   /** The stores would evict single buckets, each of which costs a scan of its whole part. */
-  private void evictParts(Consumer<CopyPart> listener) {
+  private void evictParts(Consumer<ProjectionPart> listener) {
     if (!log.isLeader()) {
       return;
     }
@@ -179,7 +179,7 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
 
   private void removeObsoleteParts() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    Map<String, CopyPart> parts = log.isLeader() ? snapshot.list(KEYSPACE) : Map.of();
+    Map<String, ProjectionPart> parts = log.isLeader() ? snapshot.list(KEYSPACE) : Map.of();
     usage.retainParts(parts.keySet());
     checksByPartId.keySet().retainAll(parts.keySet());
     if (parts.isEmpty()) {
@@ -189,14 +189,14 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
     List<String> obsoleteIds =
         parts.values().stream()
             .filter(part -> !isValid(part, relationsById.get(part.relationId())) || isUnused(part))
-            .map(CopyPart::id)
+            .map(ProjectionPart::id)
             .toList();
     if (!obsoleteIds.isEmpty()) {
       removeParts(obsoleteIds);
     }
   }
 
-  private boolean isValid(CopyPart part, @Nullable Relation table) {
+  private boolean isValid(ProjectionPart part, @Nullable Relation table) {
     String location = table == null ? null : table.metadataLocation();
     if (table == null || location == null) {
       return false;
@@ -222,7 +222,7 @@ final class PartRegistry implements Membership.Listener, AutoCloseable {
     return false;
   }
 
-  private boolean isUnused(CopyPart part) {
+  private boolean isUnused(ProjectionPart part) {
     long idleMillis = System.currentTimeMillis() - usage.getUsage(part.id()).lastMillis();
     Check check = checksByPartId.get(part.id());
     return (idleMillis > IDLE_TIMEOUT.toMillis() && check != null && !check.isDeclared())

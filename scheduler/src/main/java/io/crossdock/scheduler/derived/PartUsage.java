@@ -1,6 +1,6 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

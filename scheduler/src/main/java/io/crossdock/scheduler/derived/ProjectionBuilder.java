@@ -14,7 +14,7 @@ import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.parquet.pruning.StatisticsFilter;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.DistributedPlan;
@@ -27,14 +27,14 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.protocol.derived.CopyDemand;
+import io.crossdock.protocol.derived.ProjectionDemand;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.scheduler.stage.CopyInventory;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.scheduler.stage.ProjectionInventory;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.JobSpec;
 import io.crossdock.scheduler.stage.RunningJob;
@@ -69,7 +69,7 @@ import org.slf4j.LoggerFactory;
  * its statement can wait for them instead of shuffling the same rows. Thread-safe.
  */
 final class ProjectionBuilder implements AutoCloseable {
-  static final CopyDemand.Reply NO_BUILD = new CopyDemand.Reply(true, List.of());
+  static final ProjectionDemand.Reply NO_BUILD = new ProjectionDemand.Reply(true, List.of());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProjectionBuilder.class);
   private static final int MAX_PROJECTION_COUNT = 256;
@@ -119,7 +119,7 @@ final class ProjectionBuilder implements AutoCloseable {
 
   private final MasterContext context;
   private final DerivedCatalog catalog;
-  private final CopyInventory inventory;
+  private final ProjectionInventory inventory;
   private final PartRegistry registry;
   private final Cancellation cancellation = new Cancellation();
   private final Set<BuildSeries.Request> pendingRequests =
@@ -138,13 +138,13 @@ final class ProjectionBuilder implements AutoCloseable {
     this.context = context;
     this.catalog = catalog;
     this.registry = registry;
-    inventory = catalog.scheduler.getCopyInventory();
+    inventory = catalog.scheduler.getProjectionInventory();
   }
 
   /** Never blocks, and the future never fails. */
-  CompletableFuture<CopyDemand.Reply> handleDemand(CopyDemand demand) {
+  CompletableFuture<ProjectionDemand.Reply> handleDemand(ProjectionDemand demand) {
     if (!context.log().isLeader()) {
-      return CompletableFuture.completedFuture(new CopyDemand.Reply(false, List.of()));
+      return CompletableFuture.completedFuture(new ProjectionDemand.Reply(false, List.of()));
     } else if (executor.isShutdown() || queuedDemandCount.get() >= MAX_QUEUED_DEMAND_COUNT) {
       return CompletableFuture.completedFuture(NO_BUILD);
     }
@@ -157,7 +157,7 @@ final class ProjectionBuilder implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<CopyDemand.Reply> applyDemand(CopyDemand demand) {
+  private CompletableFuture<ProjectionDemand.Reply> applyDemand(ProjectionDemand demand) {
     queuedDemandCount.decrementAndGet();
     registry.recordUse(demand.usedPartIds(), demand.savedBytes() / demand.sizeFactor());
     // Parts have only current files, also if the statement reads another version.
@@ -224,7 +224,7 @@ final class ProjectionBuilder implements AutoCloseable {
     }
   }
 
-  private List<BucketedCopy.Build> planBuilds(
+  private List<StageProjection.Build> planBuilds(
       Projection projection,
       BuildSeries.Request request,
       Collection<HeldPart> builtParts,
@@ -253,16 +253,16 @@ final class ProjectionBuilder implements AutoCloseable {
         .toList();
   }
 
-  private static boolean exceedsOverhead(CopyPart part) {
+  private static boolean exceedsOverhead(ProjectionPart part) {
     return estimateBytes(part) >= (double) BUCKET_OVERHEAD_BYTES * part.bucketCount();
   }
 
-  private static double estimateBytes(CopyPart part) {
+  private static double estimateBytes(ProjectionPart part) {
     return part.rowCount() * ProjectionPolicy.estimateRowBytes(part.columns());
   }
 
   /** Never blocks. */
-  void recordEviction(CopyPart part) {
+  void recordEviction(ProjectionPart part) {
     executor.execute(() -> {
       Projection projection = projections.get(new ProjectionName(part.relationId(), part.keys()));
       projection.unpaidBytes += EVICTION_COST_FACTOR * estimateBytes(part);
@@ -278,7 +278,7 @@ final class ProjectionBuilder implements AutoCloseable {
     return new ProjectionPolicy.Capacity(
         bucketCount,
         bucket ->
-            map.findReplica(CopyPart.computePlacementHash(bucket, bucketCount), names::contains)
+            map.findReplica(ProjectionPart.computePlacementHash(bucket, bucketCount), names::contains)
                 != null,
         workers.stream().mapToInt(LiveWorker::coreCount).sum(),
         workers.stream()
@@ -301,7 +301,7 @@ final class ProjectionBuilder implements AutoCloseable {
           TableStatistics.ColumnStatistics values = statistics.columns().get(column.name());
           return values != null
               && values.distinctCount() > 1
-              && values.distinctCount() < CopyPart.MAX_RUN_COUNT;
+              && values.distinctCount() < ProjectionPart.MAX_RUN_COUNT;
         })
         .toList();
   }
@@ -355,8 +355,8 @@ final class ProjectionBuilder implements AutoCloseable {
 
   /** Returns false if the step was preempted. */
   private boolean runBuild(BuildSeries.Step step) {
-    BucketedCopy.Build build = step.build();
-    CopyPart part = build.part();
+    StageProjection.Build build = step.build();
+    ProjectionPart part = build.part();
     long startMillis = System.currentTimeMillis();
     JobPlan plan = createPlan(build, step.request().source(), step.request().demand().context());
     boolean isNew = inventory.findPart(part.id()) == null;
@@ -410,8 +410,8 @@ final class ProjectionBuilder implements AutoCloseable {
 
   /** Returns a scan, a stage that stores its buckets, and a root without rows. */
   private JobPlan createPlan(
-      BucketedCopy.Build build, ScanSource source, EvaluationContext evaluation) {
-    CopyPart part = build.part();
+      StageProjection.Build build, ScanSource source, EvaluationContext evaluation) {
+    ProjectionPart part = build.part();
     PlanNode.TableScan scan = createScan(source, part.columns());
     List<Column> keys = part.keys().stream().map(scan::getColumn).toList();
     List<Stage> stages =
@@ -424,7 +424,7 @@ final class ProjectionBuilder implements AutoCloseable {
                 false,
                 null,
                 RowPartitioner.canKeepPages(ColumnLayout.getTypes(keys)),
-                new BucketedCopy(part.bucketCount(), List.of(), build)),
+                new StageProjection(part.bucketCount(), List.of(), build)),
             new Stage(1, new PlanNode.ExchangeRead(0, scan.outputs(), false), List.of(), 1, false),
             new Stage(2, new PlanNode.ExchangeRead(1, scan.outputs(), true), List.of(), 1, false));
     List<Split> tableSplits = catalog.tables.planSplits(scan);

@@ -3,13 +3,13 @@ package io.crossdock.scheduler.derived;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.scan.ShardSet;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,17 +147,17 @@ final class ProjectionPolicy {
   static int chooseBucketCount(List<HeldPart> parts, int shardCount) {
     return parts.stream()
         .map(HeldPart::part)
-        .max(Comparator.comparingLong(CopyPart::createdMillis))
-        .map(CopyPart::bucketCount)
+        .max(Comparator.comparingLong(ProjectionPart::createdMillis))
+        .map(ProjectionPart::bucketCount)
         .filter(count -> count * MAX_SHARDS_PER_BUCKET >= shardCount)
         .orElse(shardCount);
   }
 
   /** Returns whether newer parts have all files and columns of {@code part}. */
-  static boolean isSuperseded(CopyPart part, List<HeldPart> parts) {
+  static boolean isSuperseded(ProjectionPart part, List<HeldPart> parts) {
     Set<FileId> remainingFiles = new HashSet<>(part.files());
     for (HeldPart held : parts) {
-      CopyPart other = held.part();
+      ProjectionPart other = held.part();
       if (other.createdMillis() > part.createdMillis()
           && other.keys().equals(part.keys())
           && other.columns().containsAll(part.columns())
@@ -192,7 +192,7 @@ final class ProjectionPolicy {
    *
    * @param parts those of all tables
    */
-  List<BucketedCopy.Build> chooseBuilds(
+  List<StageProjection.Build> chooseBuilds(
       Scan scan, SnapshotFiles snapshot, List<HeldPart> parts, Capacity capacity) {
     List<FileId> files = snapshot.listAllFiles().stream().filter(scan::hasFile).toList();
     List<HeldPart> keyParts =
@@ -202,7 +202,7 @@ final class ProjectionPolicy {
             .toList();
     List<HeldPart> usedParts =
         snapshot.selectParts(keyParts, capacity.bucketCount(), scan.columns(), Set.copyOf(files));
-    List<BucketedCopy.Build> builds = new ArrayList<>();
+    List<StageProjection.Build> builds = new ArrayList<>();
     for (HeldPart held : usedParts) {
       BitSet missingBuckets = held.findMissingBuckets();
       if (missingBuckets.stream().anyMatch(capacity.hasLiveReplica())) {
@@ -239,7 +239,7 @@ final class ProjectionPolicy {
             / capacity.sizeFactor();
     mergeSmallParts(dueFiles, columns, usedParts, snapshot, maxRowCount);
     for (List<FileId> group : divideFiles(dueFiles, snapshot, maxRowCount)) {
-      CopyPart part = createPart(group, columns, snapshot, capacity.bucketCount());
+      ProjectionPart part = createPart(group, columns, snapshot, capacity.bucketCount());
       builds.add(createBuild(part, IntStream.range(0, part.bucketCount()), snapshot, capacity));
     }
     return builds;
@@ -307,10 +307,10 @@ final class ProjectionPolicy {
       List<HeldPart> parts,
       SnapshotFiles snapshot,
       double maxRowCount) {
-    for (CopyPart part :
+    for (ProjectionPart part :
         parts.stream()
             .map(HeldPart::part)
-            .sorted(Comparator.comparingLong(CopyPart::rowCount))
+            .sorted(Comparator.comparingLong(ProjectionPart::rowCount))
             .toList()) {
       long rowCount = snapshot.countRows(files);
       if (columns.containsAll(part.columns())
@@ -341,13 +341,13 @@ final class ProjectionPolicy {
     return groups;
   }
 
-  private CopyPart createPart(
+  private ProjectionPart createPart(
       List<FileId> files, Set<TableColumn> columns, SnapshotFiles snapshot, int bucketCount) {
     Multiset<TableColumn> runColumnCounts = HashMultiset.create();
     scans.forEach(scan -> runColumnCounts.addAll(scan.runColumns()));
     List<TableColumn> sortedColumns =
         columns.stream().sorted(Comparator.comparingInt(TableColumn::fieldId)).toList();
-    return new CopyPart(
+    return new ProjectionPart(
         UUID.randomUUID().toString(),
         System.currentTimeMillis(),
         relationId,
@@ -363,12 +363,12 @@ final class ProjectionPolicy {
   }
 
   /** An ordinary shuffle can divide a hot key between cores, and a bucket cannot. */
-  private static BucketedCopy.Build createBuild(
-      CopyPart part, IntStream buckets, SnapshotFiles snapshot, Capacity capacity) {
+  private static StageProjection.Build createBuild(
+      ProjectionPart part, IntStream buckets, SnapshotFiles snapshot, Capacity capacity) {
     int shareCount =
         Math.min(
             Math.max(MIN_SHARE_COUNT, capacity.coreCount()), Math.max(1, part.bucketCount() / 2));
-    return new BucketedCopy.Build(
+    return new StageProjection.Build(
         part,
         ShardSet.of(part.bucketCount(), buckets.filter(capacity.hasLiveReplica())),
         Math.max(part.rowCount(), snapshot.rowCount / MIN_SHARE_COUNT) / shareCount

@@ -1,8 +1,8 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -32,7 +32,7 @@ public record ProjectionRow(
     long useCount,
     long savedBytes) {
   static ProjectionRow of(HeldPart held, String tableName, PartUsage usage) {
-    CopyPart part = held.part();
+    ProjectionPart part = held.part();
     return new ProjectionRow(
         part.id(),
         tableName,

@@ -3,11 +3,11 @@ package io.crossdock.scheduler.derived;
 import com.google.common.base.Suppliers;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -75,11 +75,11 @@ final class SnapshotFiles {
         .sum();
   }
 
-  boolean hasFilesOf(CopyPart part) {
+  boolean hasFilesOf(ProjectionPart part) {
     return part.files().stream().allMatch(id -> index.findFile(id) != null);
   }
 
-  long countRows(CopyPart part, Set<FileId> scannedFiles) {
+  long countRows(ProjectionPart part, Set<FileId> scannedFiles) {
     return countRows(part.files().stream().filter(scannedFiles::contains).toList());
   }
 

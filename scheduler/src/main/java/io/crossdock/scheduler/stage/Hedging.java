@@ -68,7 +68,7 @@ final class Hedging {
 
   /**
    * The CPU time of running attempts is unknown. A query of many rows can still be a lookup, which
-   * shows when only the attempts on {@code suspect} remain. A query on a copy is none.
+   * shows when only the attempts on {@code suspect} remain. A query on a projection is none.
    */
   private boolean isShort(WorkerSlots suspect) {
     long coreCount =
@@ -76,7 +76,7 @@ final class Hedging {
     return stages.stream()
             .filter(StageRun::hasCompleteInputs)
             .allMatch(stage ->
-                stage.copyInputs == null && stage.countDrivers() == stage.countDriversOn(suspect))
+                stage.projectionInputs == null && stage.countDrivers() == stage.countDriversOn(suspect))
         || plan.inputsByScanId().values().stream().mapToDouble(ScanInput::estimateRowCount).sum()
             <= (double) (MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount);
   }

@@ -21,7 +21,7 @@ import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
 import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
-import io.crossdock.protocol.derived.CopyExchange;
+import io.crossdock.protocol.derived.ProjectionExchange;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.QueryException;
@@ -75,7 +75,7 @@ final class JobCoordinator {
 
   private final JobSpec spec;
   private final JobWorkers workers;
-  private final CopyInventory copyInventory;
+  private final ProjectionInventory projectionInventory;
   private final RetryBudgets budgets;
   private final Consumer<Runnable> eventSink;
   private final List<StageRun> stages = new ArrayList<>();
@@ -99,11 +99,11 @@ final class JobCoordinator {
   JobCoordinator(
       JobSpec spec,
       RetryBudgets budgets,
-      CopyInventory copyInventory,
+      ProjectionInventory projectionInventory,
       Supplier<PlacementMap> placement,
       Consumer<Runnable> eventSink) {
     this.spec = spec;
-    this.copyInventory = copyInventory;
+    this.projectionInventory = projectionInventory;
     this.budgets = budgets;
     this.eventSink = eventSink;
     workers = new JobWorkers(spec, budgets, placement);
@@ -343,12 +343,12 @@ final class JobCoordinator {
             yield ++task.diskContentionCount >= MAX_DISK_CONTENTIONS_PER_TASK;
           }
         };
-    CopyExchange.MissingBucket missing =
+    ProjectionExchange.MissingBucket missing =
         report.lostInput() == null
             ? null
-            : CopyExchange.MissingBucket.parseSegmentName(report.lostInput().name());
-    if (stage.copyInputs != null && missing != null) {
-      stage.copyInputs.handleMiss(task, missing.partId(), missing.bucket(), sender);
+            : ProjectionExchange.MissingBucket.parseSegmentName(report.lostInput().name());
+    if (stage.projectionInputs != null && missing != null) {
+      stage.projectionInputs.handleMiss(task, missing.partId(), missing.bucket(), sender);
     } else if (report.kind() == FailureKind.LOST_INPUT) {
       task.recordLostInput(sender);
     } else {
@@ -576,15 +576,15 @@ final class JobCoordinator {
         available.stream().mapToInt(worker -> worker.getWorker().coreCount()).sum());
     if (stage.stage.copy() != null
         && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
-      CopyInputs.attachTo(
-          requireNonNull(Iterables.getOnlyElement(stage.consumers)), spec, workers, copyInventory);
+      ProjectionInputs.attachTo(
+          requireNonNull(Iterables.getOnlyElement(stage.consumers)), spec, workers, projectionInventory);
     }
     StageLayout layout =
         isOutputEmpty
             ? new StageLayout(List.of(new StageLayout.TaskInput(List.of(), 0, 1, null, null)))
-            : stage.copyOutput == null || stage.isScanOfBuild()
+            : stage.projectionOutput == null || stage.isScanOfBuild()
                 ? chooser.chooseLayout()
-                : stage.copyOutput.createLayout();
+                : stage.projectionOutput.createLayout();
     if (spec.durability() == null) {
       stage.createTasks(layout, isOutputEmpty);
       if (stage.isComplete()

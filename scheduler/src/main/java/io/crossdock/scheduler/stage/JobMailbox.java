@@ -51,7 +51,7 @@ final class JobMailbox implements RunningJob {
   JobMailbox(
       JobSpec spec,
       RetryBudgets budgets,
-      CopyInventory copyInventory,
+      ProjectionInventory projectionInventory,
       Supplier<PlacementMap> placement,
       Executor executor,
       LongSupplier nanoClock,
@@ -61,7 +61,7 @@ final class JobMailbox implements RunningJob {
     this.endListener = endListener;
     job =
         new JobCoordinator(
-            spec, budgets, copyInventory, placement, event -> postEvent(_ -> event.run()));
+            spec, budgets, projectionInventory, placement, event -> postEvent(_ -> event.run()));
   }
 
   JobSpec getSpec() {

@@ -134,7 +134,7 @@ public record JobPlan(
 
   /** Returns a plan whose divided scans read only the splits that {@code selector} returns. */
   JobPlan selectSplits(UnaryOperator<List<Split>> selector) {
-    List<Stage> stages = plan.stages().stream().map(Stage::withoutCopy).toList();
+    List<Stage> stages = plan.stages().stream().map(Stage::withoutProjection).toList();
     return mapSplits((scan, splits) -> scan.isReplicated() ? splits : selector.apply(splits))
         .withPlan(new DistributedPlan(stages, plan.context()));
   }

@@ -185,7 +185,7 @@ final class LayoutChooser {
     Optional<StageLayout> splitLayout =
         SkewSplitter.findProbeStageId(run.stage)
             .map(run::getInput)
-            .filter(probe -> probe.copyOutput == null)
+            .filter(probe -> probe.projectionOutput == null)
             .flatMap(probe ->
                 SkewSplitter.splitHotPartitions(
                     probe,
@@ -193,11 +193,11 @@ final class LayoutChooser {
                     SkewSplitter.limitDriverCount(run.stage, driverCount, inputBytes),
                     driversPerTask,
                     sizer.getDriversPerTask()));
-    if (run.copyInputs != null) {
+    if (run.projectionInputs != null) {
       if (splitLayout.isEmpty()) {
-        return run.copyInputs.createLayout();
+        return run.projectionInputs.createLayout();
       }
-      run.copyInputs.disableCopies();
+      run.projectionInputs.disableProjections();
     }
     RangeHolders holders = RangePlacement.findUsedHolders(dividedInputs);
     if (splitLayout.isEmpty() && holders != null) {

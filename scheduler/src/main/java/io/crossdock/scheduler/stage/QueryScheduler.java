@@ -43,7 +43,7 @@ public final class QueryScheduler implements Membership.Listener {
   private static final Executor MAILBOX_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("job-mailbox-", 1).daemon().factory());
 
-  private final CopyInventory copyInventory = new CopyInventory(this::getPlacementMap);
+  private final ProjectionInventory projectionInventory = new ProjectionInventory(this::getPlacementMap);
 
   private final Executor executor;
   private final LongSupplier nanoClock;
@@ -81,7 +81,7 @@ public final class QueryScheduler implements Membership.Listener {
         new JobMailbox(
             spec,
             budgets,
-            copyInventory,
+            projectionInventory,
             this::getPlacementMap,
             executor,
             nanoClock,
@@ -184,8 +184,8 @@ public final class QueryScheduler implements Membership.Listener {
     placementMap = map;
   }
 
-  public CopyInventory getCopyInventory() {
-    return copyInventory;
+  public ProjectionInventory getProjectionInventory() {
+    return projectionInventory;
   }
 
   public boolean hasJob(String jobId) {
@@ -244,7 +244,7 @@ public final class QueryScheduler implements Membership.Listener {
 
   @Override
   public void onWorkerLost(LiveWorker worker) {
-    copyInventory.removeWorker(worker);
+    projectionInventory.removeWorker(worker);
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> changed = new LinkedHashMap<>(workers);
       WorkerSlots lost = requireNonNull(changed.remove(worker.address()));

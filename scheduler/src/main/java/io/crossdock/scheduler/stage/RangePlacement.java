@@ -60,7 +60,7 @@ final class RangePlacement {
         && run.consumers.stream()
             .allMatch(consumer ->
                 consumer.dividedScanIds.isEmpty()
-                    && consumer.inputs.stream().allMatch(input -> input.copyOutput == null)
+                    && consumer.inputs.stream().allMatch(input -> input.projectionOutput == null)
                     && consumer.reads.stream()
                         .noneMatch(
                             read -> read.isReplicated() && read.stageId() == run.stage.id()));

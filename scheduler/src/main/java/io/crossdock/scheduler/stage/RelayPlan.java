@@ -78,7 +78,7 @@ final class RelayPlan {
     int taskCount = run.estimateTaskCount();
     Map<PlanNode.ExchangeRead, Long> taskBytesByRead = new HashMap<>();
     for (PlanNode.ExchangeRead read : run.reads) {
-      if ((run.claims != null || run.copyInputs != null) && !read.isReplicated()) {
+      if ((run.claims != null || run.projectionInputs != null) && !read.isReplicated()) {
         // A band needs tasks with fixed, adjacent partitions.
         continue;
       }
@@ -168,7 +168,7 @@ final class RelayPlan {
               tasks.get(end - 1).input.endPartition());
       for (int index = start; index < end; index++) {
         bandsByTask.put(tasks.get(index), band);
-        if (run.copyInputs == null) {
+        if (run.projectionInputs == null) {
           tasks.get(index).preferredWorker = row.get(index - start).getWorker().name();
         }
       }

@@ -8,7 +8,7 @@ import io.crossdock.protocol.CommitList;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskCommit;
-import io.crossdock.protocol.derived.CopyExchange;
+import io.crossdock.protocol.derived.ProjectionExchange;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
@@ -130,7 +130,7 @@ final class StageDeployment {
 
   /** {@code task} of {@code input} has a new commit or new holders. */
   void recordCommit(StageRun input, Task task) {
-    if (run.copyInputs != null) {
+    if (run.projectionInputs != null) {
       invalidateMessages();
     } else if (!messages.isEmpty()) {
       UnsentCommits unsent = unsentCommits.computeIfAbsent(input, _ -> new UnsentCommits());
@@ -205,7 +205,7 @@ final class StageDeployment {
         hasSmallInputs(),
         chooseReplication(),
         getInlineLimitBytes(),
-        describeCopyExchanges(),
+        describeProjectionExchanges(),
         run.rangePlacement.describeHolders());
   }
 
@@ -219,11 +219,11 @@ final class StageDeployment {
         && inputBytes <= MAX_SMALL_INPUT_BYTES_PER_DRIVER * run.estimateDriverCount();
   }
 
-  private Map<Integer, CopyExchange> describeCopyExchanges() {
-    Map<Integer, CopyExchange> exchanges = new HashMap<>();
+  private Map<Integer, ProjectionExchange> describeProjectionExchanges() {
+    Map<Integer, ProjectionExchange> exchanges = new HashMap<>();
     for (StageRun stage : Iterables.concat(run.inputs, List.of(run))) {
-      if (stage.copyOutput != null) {
-        exchanges.put(stage.stage.id(), stage.copyOutput.describeExchange());
+      if (stage.projectionOutput != null) {
+        exchanges.put(stage.stage.id(), stage.projectionOutput.describeExchange());
       }
     }
     return exchanges;

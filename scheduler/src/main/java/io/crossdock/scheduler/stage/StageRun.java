@@ -8,7 +8,7 @@ import com.google.common.collect.Multiset;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -76,11 +76,11 @@ final class StageRun {
   /** Set once the consumers are known. */
   @Nullable RowLimit rowLimit;
 
-  /** Set before the layout of a stage that has a bucketed copy. */
-  @Nullable CopyOutput copyOutput;
+  /** Set before the layout of a stage that has a projection. */
+  @Nullable ProjectionOutput projectionOutput;
 
-  /** Set together with the {@link #copyOutput} of this stage's inputs. */
-  @Nullable CopyInputs copyInputs;
+  /** Set together with the {@link #projectionOutput} of this stage's inputs. */
+  @Nullable ProjectionInputs projectionInputs;
 
   long retriedTaskCount;
   long lostOutputCount;
@@ -184,7 +184,7 @@ final class StageRun {
    * miss costs a scan of the table, which takes far longer than most suspicions last.
    */
   Set<String> listAwaitedHolders() {
-    return copyInputs == null
+    return projectionInputs == null
         ? Set.of()
         : workers.getLiveWorkers().stream()
             .filter(worker -> worker.getSuspicion().isSuspected())
@@ -195,8 +195,8 @@ final class StageRun {
   /** Returns the workers that can run {@code task} without reading its input from a peer. */
   Set<String> listHolders(Task task) {
     int[] buckets = task.input.partitions() != null ? task.input.partitions() : task.shards;
-    if (copyInputs != null && buckets != null) {
-      return copyInputs.listHolders(buckets);
+    if (projectionInputs != null && buckets != null) {
+      return projectionInputs.listHolders(buckets);
     }
     if (!needsCacheAffinity || task.preferredWorker == null) {
       return Set.of();
@@ -271,7 +271,7 @@ final class StageRun {
 
   /** An isolated task would keep its producer from running, and a cache miss changes the plan. */
   boolean receivesCommits() {
-    return isolatedTasks.isEmpty() && copyInputs == null;
+    return isolatedTasks.isEmpty() && projectionInputs == null;
   }
 
   /** Returns the index of the first task that the row limit does not let start yet. */
@@ -365,8 +365,8 @@ final class StageRun {
     for (StageLayout.TaskInput input : layout.tasks()) {
       tasks.add(new Task(tasks.size(), input));
     }
-    if (copyOutput != null && !isScanOfBuild()) {
-      copyOutput.listSkippedTasks().mapToObj(tasks::get).forEach(this::commitWithoutRows);
+    if (projectionOutput != null && !isScanOfBuild()) {
+      projectionOutput.listSkippedTasks().mapToObj(tasks::get).forEach(this::commitWithoutRows);
     } else if (isOutputEmpty) {
       tasks.forEach(this::commitWithoutRows);
     }
@@ -438,7 +438,7 @@ final class StageRun {
 
   /** Returns whether the stage's rows become the buckets of a projection. */
   boolean isScanOfBuild() {
-    BucketedCopy copy = stage.copy();
+    StageProjection copy = stage.copy();
     return copy != null && copy.build() != null;
   }
 
@@ -450,9 +450,9 @@ final class StageRun {
     return inputs.stream().noneMatch(StageRun::isScanOfBuild);
   }
 
-  /** Considers only the committed tasks. The rows of a copy are in no output. */
+  /** Considers only the committed tasks. The rows of a projection are in no output. */
   boolean hasNoRows() {
-    return copyOutput == null && outputCount == 0;
+    return projectionOutput == null && outputCount == 0;
   }
 
   /**
@@ -475,7 +475,7 @@ final class StageRun {
   }
 
   void rebuildPendingTasks() {
-    pending = new PendingTasks(copyInputs != null || needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
+    pending = new PendingTasks(projectionInputs != null || needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
     tasks.stream().filter(Task::isPending).forEach(pending::addTask);
   }
 

@@ -70,8 +70,8 @@ final class TaskDivider {
         && !stage.isRoot()
         && stage.stage.ranges() == null
         && stage.rowLimit == null
-        && stage.copyOutput == null
-        && (stage.copyInputs == null || stage.claims != null)
+        && stage.projectionOutput == null
+        && (stage.projectionInputs == null || stage.claims != null)
         && stage.consumers.stream()
             .flatMap(consumer -> consumer.tasks.stream())
             .allMatch(task ->

@@ -6,18 +6,18 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.protocol.derived.CopyDemand;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.protocol.derived.ProjectionDemand;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
@@ -71,7 +71,7 @@ final class ProjectionPolicyTest {
     runScan(0, 90, 0, 1);
     assertThat(runScan(5, 95, 0, 1)).isEmpty();
     limitBytes = Long.MAX_VALUE;
-    List<BucketedCopy.Build> builds = runScan(5, 95, 0, 1);
+    List<StageProjection.Build> builds = runScan(5, 95, 0, 1);
     assertThat(countFiles(builds)).isEqualTo(100);
     assertThat(builds).allMatch(build -> build.part().rowCount() <= 5_000_000);
   }
@@ -91,7 +91,7 @@ final class ProjectionPolicyTest {
   @Test
   void buildsNewColumnOnlyAtItsSecondRequestAndThenSupersedesParts() {
     runScan(0, 100, 0, 1);
-    CopyPart first = runScan(0, 100, 0, 1).getFirst().part();
+    ProjectionPart first = runScan(0, 100, 0, 1).getFirst().part();
     assertThat(runScan(0, 100, 0, 2)).isEmpty();
     assertThat(ProjectionPolicy.isSuperseded(first, parts)).isFalse();
     assertThat(countFiles(runScan(0, 100, 0, 2))).isEqualTo(100);
@@ -101,7 +101,7 @@ final class ProjectionPolicyTest {
   @Test
   void keepsNarrowPartsBesideWideOnesOfRecentFiles() {
     runScan(0, 100, 0, 1);
-    List<BucketedCopy.Build> narrow = runScan(0, 100, 0, 1);
+    List<StageProjection.Build> narrow = runScan(0, 100, 0, 1);
     runScan(94, 100, 0, 4, 5, 6, 7, 8);
     assertThat(countFiles(runScan(94, 100, 0, 4, 5, 6, 7, 8))).isEqualTo(6);
     assertThat(runScan(0, 100, 0, 1)).isEmpty();
@@ -112,7 +112,7 @@ final class ProjectionPolicyTest {
   @Test
   void rebuildsOnlyThePartOfChangedFile() {
     runScan(0, 100, 0, 1);
-    CopyPart first = runScan(0, 100, 0, 1).getFirst().part();
+    ProjectionPart first = runScan(0, 100, 0, 1).getFirst().part();
     splits.set(
         0,
         new Split.File(
@@ -137,7 +137,7 @@ final class ProjectionPolicyTest {
   @Test
   void rebuildsOnlyBucketsWithoutReplica() {
     runScan(0, 4, 0, 1);
-    CopyPart part = runScan(0, 4, 0, 1).getFirst().part();
+    ProjectionPart part = runScan(0, 4, 0, 1).getFirst().part();
     parts.set(
         0,
         new HeldPart(
@@ -167,7 +167,7 @@ final class ProjectionPolicyTest {
         .allMatch(build -> build.part().columns().size() == COLUMNS.size());
     limitBytes = 1L << 30;
     assertThat(runScan(0, 100, IntStream.range(0, COLUMNS.size()).toArray())).isEmpty();
-    List<BucketedCopy.Build> builds = runScan(0, 100, 0, 1);
+    List<StageProjection.Build> builds = runScan(0, 100, 0, 1);
     assertThat(countFiles(builds)).isEqualTo(90);
     assertThat(builds).allMatch(build -> build.part().columns().size() == 2);
   }
@@ -225,7 +225,7 @@ final class ProjectionPolicyTest {
     int[][] ranges = {{0, 6}, {6, 10}, {0, 3}, {3, 8}, {8, 10}};
     for (int[] range : ranges) {
       addPart(
-          new CopyPart(
+          new ProjectionPart(
               "part-" + parts.size(),
               parts.size(),
               "table",
@@ -253,14 +253,14 @@ final class ProjectionPolicyTest {
   @Test
   void remainingBuildsGetTheColumnsOfLaterStatement() {
     runScan(0, 100, 0, 1);
-    CompletableFuture<CopyDemand.Reply> first = addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 1);
+    CompletableFuture<ProjectionDemand.Reply> first = addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 1);
     BuildSeries.Step step = requireNonNull(series.startNextStep());
     assertThat(step.build().part().columns()).hasSameElementsAs(COLUMNS.subList(0, 2));
-    CompletableFuture<CopyDemand.Reply> second = addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 2);
+    CompletableFuture<ProjectionDemand.Reply> second = addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 2);
     series.finishStep(step, true);
     assertThat(List.of(first, second)).noneMatch(CompletableFuture::isDone);
 
-    List<BucketedCopy.Build> builds = finishSeries();
+    List<StageProjection.Build> builds = finishSeries();
     assertThat(countFiles(builds)).isEqualTo(100 - step.build().part().files().size());
     assertThat(builds).allMatch(build -> build.part().columns().containsAll(COLUMNS.subList(0, 3)));
     assertThat(first.resultNow().builtPartIds()).hasSize(builds.size() + 1);
@@ -292,7 +292,7 @@ final class ProjectionPolicyTest {
     return new Split.File(FileSplit.ofFile("file-" + index, 1, 1_000_000, null));
   }
 
-  private static int countFiles(List<BucketedCopy.Build> builds) {
+  private static int countFiles(List<StageProjection.Build> builds) {
     return builds.stream().mapToInt(build -> build.part().files().size()).sum();
   }
 
@@ -311,7 +311,7 @@ final class ProjectionPolicyTest {
     return scan;
   }
 
-  private List<BucketedCopy.Build> chooseBuilds(
+  private List<StageProjection.Build> chooseBuilds(
       ProjectionPolicy.Scan scan, Collection<HeldPart> heldParts) {
     return policy.chooseBuilds(
         scan,
@@ -321,22 +321,22 @@ final class ProjectionPolicyTest {
   }
 
   /** Records the scan of a new statement, and completes the builds that it starts. */
-  private List<BucketedCopy.Build> runScan(int firstFile, int endFile, int... columnIndexes) {
+  private List<StageProjection.Build> runScan(int firstFile, int endFile, int... columnIndexes) {
     ProjectionPolicy.Scan scan = recordScan(firstFile, endFile, columnIndexes);
     // The creation time of a part decides between equal ones.
     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
-    List<BucketedCopy.Build> builds = chooseBuilds(scan, parts);
+    List<StageProjection.Build> builds = chooseBuilds(scan, parts);
     builds.forEach(build -> addPart(build.part()));
     return builds;
   }
 
-  private void addPart(CopyPart part) {
+  private void addPart(ProjectionPart part) {
     BitSet allBuckets = new BitSet();
     allBuckets.set(0, BUCKET_COUNT);
     parts.add(new HeldPart(part, allBuckets, allBuckets, 0));
   }
 
-  private CompletableFuture<CopyDemand.Reply> addRequest(
+  private CompletableFuture<ProjectionDemand.Reply> addRequest(
       WorkloadClass workloadClass,
       long shuffledRowCount,
       int firstFile,
@@ -344,8 +344,8 @@ final class ProjectionPolicyTest {
       int... columnIndexes) {
     ProjectionPolicy.Scan scan = recordScan(firstFile, endFile, columnIndexes);
     ScanSource source = new ScanSource.IcebergTable("table", "metadata");
-    CopyDemand demand =
-        new CopyDemand(
+    ProjectionDemand demand =
+        new ProjectionDemand(
             scan.statementId(),
             PlanNode.TableScan.of(0, source, List.of()),
             COLUMNS.subList(0, 1),
@@ -356,14 +356,14 @@ final class ProjectionPolicyTest {
             workloadClass,
             new EvaluationContext(0, 0, "UTC", "user"),
             1);
-    CompletableFuture<CopyDemand.Reply> reply = new CompletableFuture<>();
+    CompletableFuture<ProjectionDemand.Reply> reply = new CompletableFuture<>();
     series.addRequest(
         new BuildSeries.Request(demand, scan, source, new SnapshotFiles(splits), reply));
     return reply;
   }
 
-  private List<BucketedCopy.Build> finishSeries() {
-    List<BucketedCopy.Build> builds = new ArrayList<>();
+  private List<StageProjection.Build> finishSeries() {
+    List<StageProjection.Build> builds = new ArrayList<>();
     for (BuildSeries.Step step; (step = series.startNextStep()) != null; ) {
       builds.add(step.build());
       series.finishStep(step, true);

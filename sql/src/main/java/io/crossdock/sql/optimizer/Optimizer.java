@@ -34,7 +34,7 @@ import io.crossdock.sql.optimizer.rule.TableWriteSorter;
 import io.crossdock.sql.optimizer.rule.WindowAggregationRewriter;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.settings.Rewrite;
-import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import io.crossdock.sql.optimizer.stage.ProjectionAdvisor;
 import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
 import io.crossdock.sql.optimizer.stage.HotWindowSplitter;
 import io.crossdock.sql.optimizer.stage.KeyedScanSharing;
@@ -74,16 +74,16 @@ public final class Optimizer {
   }
 
   /**
-   * Like {@link #optimize(PlanNode)}, and reads the copies that {@code copyAdvisor} finds. It
+   * Like {@link #optimize(PlanNode)}, and reads the projections that {@code projectionAdvisor} finds. It
    * applies the observations of {@code feedback}, and adds the plan's checks to it.
    */
   public DistributedPlan optimize(
-      PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
-    return PlanningGuard.runPhase(0, () -> planStages(plan, copyAdvisor, feedback));
+      PlanNode plan, @Nullable ProjectionAdvisor projectionAdvisor, SizeFeedback feedback) {
+    return PlanningGuard.runPhase(0, () -> planStages(plan, projectionAdvisor, feedback));
   }
 
   private DistributedPlan planStages(
-      PlanNode plan, @Nullable CopyAdvisor copyAdvisor, SizeFeedback feedback) {
+      PlanNode plan, @Nullable ProjectionAdvisor projectionAdvisor, SizeFeedback feedback) {
     feedback.clearChecks();
     FilterSampler sampler =
         settings.isEnabled(Rewrite.FILTER_SAMPLING) && dependsOnEstimates(plan)
@@ -92,7 +92,7 @@ public final class Optimizer {
     CardinalityEstimator estimator =
         new CardinalityEstimator(scanPlanner, false, sampler, feedback);
     StagePlanner stagePlanner =
-        new StagePlanner(scanPlanner, estimator, settings, idAllocator, copyAdvisor);
+        new StagePlanner(scanPlanner, estimator, settings, idAllocator, projectionAdvisor);
     PlanNode result =
         new MaterializationPlanner(
                 input -> stagePlanner.planSharedStage(rewritePlan(input, estimator, stagePlanner)))

@@ -24,7 +24,7 @@ import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.optimizer.cost.SizeFeedback;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
-import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import io.crossdock.sql.optimizer.stage.ProjectionAdvisor;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.ScalarValue;
@@ -135,8 +135,8 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
       String sql,
       FreightSchema schema,
       OptimizerSettings settings,
-      @Nullable CopyAdvisor copyAdvisor) {
-    return explainPlan(sql, plan -> plan, schema, settings, copyAdvisor);
+      @Nullable ProjectionAdvisor projectionAdvisor) {
+    return explainPlan(sql, plan -> plan, schema, settings, projectionAdvisor);
   }
 
   /** Returns the {@code EXPLAIN} text of a write of a query's rows to {@code directory}. */
@@ -183,7 +183,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
       UnaryOperator<PlanNode> addRoot,
       FreightSchema schema,
       OptimizerSettings settings,
-      @Nullable CopyAdvisor copyAdvisor) {
+      @Nullable ProjectionAdvisor projectionAdvisor) {
     IdAllocator idAllocator = new IdAllocator();
     EvaluationContext context = new EvaluationContext(0, 0, "UTC", "analyst");
     PlanNode plan =
@@ -192,7 +192,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
             .root();
     DistributedPlan stages =
         new Optimizer(schema, idAllocator, context, settings)
-            .optimize(addRoot.apply(plan), copyAdvisor, new SizeFeedback());
+            .optimize(addRoot.apply(plan), projectionAdvisor, new SizeFeedback());
     return String.join("\n", PlanPrinter.formatPlan(stages)) + "\n";
   }
 

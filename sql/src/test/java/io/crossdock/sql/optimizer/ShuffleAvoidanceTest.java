@@ -2,14 +2,14 @@ package io.crossdock.sql.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.WriteTarget.PartitionField;
 import io.crossdock.plan.table.WriteTarget.Transform;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
-import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import io.crossdock.sql.optimizer.stage.ProjectionAdvisor;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Plans with bucketed copies, buckets and network costs, on clusters of several sizes. */
+/** Plans with projections, buckets and network costs, on clusters of several sizes. */
 final class ShuffleAvoidanceTest {
   private static final String JOIN =
       "SELECT service_level, count(*) FROM shipment_events e JOIN route_plans p USING (shipment_id) WHERE event_time > promised_time AND %s GROUP BY 1";
@@ -28,7 +28,7 @@ final class ShuffleAvoidanceTest {
 
   /** Has the same coverage for every scan, and collects the demands as {@code table[keys]}. */
   private record FixedAdvisor(int bucketCount, double coveredShare, Set<String> demands)
-      implements CopyAdvisor {
+      implements ProjectionAdvisor {
     FixedAdvisor(int bucketCount, double coveredShare) {
       this(bucketCount, coveredShare, new HashSet<>());
     }
@@ -40,7 +40,7 @@ final class ShuffleAvoidanceTest {
 
     @Override
     public Coverage findCoverage(TableScan scan, List<Column> keys) {
-      return new Coverage(new BucketedCopy(bucketCount, List.of(), null), 1, coveredShare, 0);
+      return new Coverage(new StageProjection(bucketCount, List.of(), null), 1, coveredShare, 0);
     }
 
     @Override
@@ -58,7 +58,7 @@ final class ShuffleAvoidanceTest {
 
   @ParameterizedTest
   @ValueSource(ints = {8, 32, 200})
-  void readsCopiesOfBothInputsOfALargeJoin(int workerCount) {
+  void readsProjectionsOfBothInputsOfALargeJoin(int workerCount) {
     String cachedStage = " partitions by pages of shipment_id (bucketed copy)\n  Scan ";
     for (String query : List.of(JOIN.formatted("event_type = 'delivered'"), AGGREGATION_AND_JOIN)) {
       assertThat(explainOnCluster(query, workerCount))
@@ -81,7 +81,7 @@ final class ShuffleAvoidanceTest {
   }
 
   @Test
-  void doesNotCopyAKeyWithManyRowsPerValue() {
+  void requestsNoProjectionByKeyWithManyRowsPerValue() {
     assertThat(
             explainOnCluster(
                 "SELECT rank() OVER (PARTITION BY customer_id ORDER BY charge) FROM shipment_events",
@@ -91,7 +91,7 @@ final class ShuffleAvoidanceTest {
   }
 
   @Test
-  void requestsButDoesNotReadCopiesThatCoverFewRows() {
+  void requestsButDoesNotReadProjectionsThatCoverFewRows() {
     for (String query :
         List.of(
             JOIN.formatted("true"),
@@ -108,7 +108,7 @@ final class ShuffleAvoidanceTest {
   }
 
   @Test
-  void requestsNoCopyThatFewExecutionsCouldNotRepay() {
+  void requestsNoProjectionThatFewExecutionsCouldNotRepay() {
     FixedAdvisor advisor = new FixedAdvisor(128, 0);
     FreightSchema.explainQuery(
         JOIN.formatted("shipment_id < 3000000"),
@@ -119,7 +119,7 @@ final class ShuffleAvoidanceTest {
   }
 
   @Test
-  void aTopNAggregationNeedsNoCopy() {
+  void aTopNAggregationNeedsNoProjection() {
     FixedAdvisor advisor = new FixedAdvisor(128, 0);
     assertThat(
             FreightSchema.explainQuery(

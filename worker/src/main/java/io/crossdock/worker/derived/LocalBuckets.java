@@ -8,8 +8,8 @@ import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.RangeRead;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.connectors.cache.ShardStore;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.plan.table.ProjectionPart;
+import io.crossdock.protocol.derived.BucketReport;
 import io.crossdock.protocol.derived.LiveParts;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -39,9 +39,9 @@ public final class LocalBuckets implements BucketStore {
   private final ShardStore store;
   private final long limitBytes;
   private final Consumer<DeletedFiles> memoryEvictor;
-  private final Map<Connection, Map<String, CopyReport.Holding>> reportedHoldings = new HashMap<>();
+  private final Map<Connection, Map<String, BucketReport.Holding>> reportedHoldings = new HashMap<>();
   private final Map<String, Long> unknownSinceNanosByPartId = new HashMap<>();
-  private Map<String, CopyReport.Holding> holdings = Map.of();
+  private Map<String, BucketReport.Holding> holdings = Map.of();
   private long holdingsVersion = -1;
   private @Nullable LiveParts liveParts;
 
@@ -54,7 +54,7 @@ public final class LocalBuckets implements BucketStore {
 
   private static Section toSection(BucketId id, long sizeBytes) {
     return Section.ofObject(
-        id.getLocation(), sizeBytes, CopyPart.computePlacementHash(id.bucket(), id.bucketCount()));
+        id.getLocation(), sizeBytes, ProjectionPart.computePlacementHash(id.bucket(), id.bucketCount()));
   }
 
   @Override
@@ -99,16 +99,16 @@ public final class LocalBuckets implements BucketStore {
     deleteUnknownParts();
     reportedHoldings.keySet().retainAll(masters);
     for (Connection master : masters) {
-      Map<String, CopyReport.Holding> reported = reportedHoldings.put(master, holdings);
+      Map<String, BucketReport.Holding> reported = reportedHoldings.put(master, holdings);
       if (reported != holdings) {
-        Map<String, CopyReport.Holding> changes = new HashMap<>(holdings);
-        Objects.<Map<String, CopyReport.Holding>>requireNonNullElse(reported, Map.of())
+        Map<String, BucketReport.Holding> changes = new HashMap<>(holdings);
+        Objects.<Map<String, BucketReport.Holding>>requireNonNullElse(reported, Map.of())
             .forEach((partId, holding) -> {
               if (!changes.remove(partId, holding)) {
-                changes.putIfAbsent(partId, CopyReport.Holding.EMPTY);
+                changes.putIfAbsent(partId, BucketReport.Holding.EMPTY);
               }
             });
-        master.send(Lane.CONTROL, new CopyReport(changes, limitBytes));
+        master.send(Lane.CONTROL, new BucketReport(changes, limitBytes));
       }
     }
   }
@@ -133,7 +133,7 @@ public final class LocalBuckets implements BucketStore {
             Maps.transformValues(
                 sizesByPartId,
                 sizes ->
-                    new CopyReport.Holding(
+                    new BucketReport.Holding(
                         List.copyOf(sizes.keySet()),
                         sizes.values().stream().mapToLong(Long::longValue).sum())));
   }

@@ -9,7 +9,7 @@ import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.scheduler.derived.CopyRequests;
+import io.crossdock.scheduler.derived.ProjectionRequests;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
@@ -202,8 +202,8 @@ public record PlannedQuery(
     if (!FeatureFlag.BUCKETED_COPIES.isEnabled()) {
       return optimizer.get().optimize(root, null, feedback);
     }
-    CopyRequests copies =
-        new CopyRequests(
+    ProjectionRequests projections =
+        new ProjectionRequests(
             scope.services().derivedCatalog(),
             scope.getEvaluationContext(),
             scope
@@ -215,8 +215,8 @@ public record PlannedQuery(
             scope.settings().getSizeEstimateFactor());
     DistributedPlan plan;
     do {
-      plan = optimizer.get().optimize(root, copies, feedback);
-    } while (isExecuted && copies.publishDemands());
+      plan = optimizer.get().optimize(root, projections, feedback);
+    } while (isExecuted && projections.publishDemands());
     return plan;
   }
 }

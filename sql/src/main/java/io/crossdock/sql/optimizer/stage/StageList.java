@@ -4,7 +4,7 @@ import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.PagedIndex;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.shuffle.RowPartitioner;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode.ExchangeRead;
 import io.crossdock.plan.PlanNode.TableScan;
@@ -38,10 +38,10 @@ final class StageList {
   private final CostModel costModel;
   private final Function<Column, @Nullable ColumnEstimate> keyEstimator;
   private final List<Entry> entries = new ArrayList<>();
-  private final Map<Integer, BucketedCopy> copiesByStageId = new HashMap<>();
+  private final Map<Integer, StageProjection> projectionsByStageId = new HashMap<>();
 
-  /** The bytes of the entries that are read from copies. */
-  private double copiedBytes;
+  /** The bytes of the entries that are read from projections. */
+  private double projectedBytes;
 
   StageList(CostModel costModel, Function<Column, @Nullable ColumnEstimate> keyEstimator) {
     this.keyEstimator = keyEstimator;
@@ -64,15 +64,15 @@ final class StageList {
   /**
    * Like {@link #addExchange} for a scan that shuffles only {@code uncoveredFraction} of its rows.
    */
-  Fragment addCopyExchange(
+  Fragment addProjectionExchange(
       TableScan scan,
       List<Column> keys,
       double byteCount,
-      BucketedCopy copy,
+      StageProjection projection,
       double uncoveredFraction) {
     int stageId = addStage(new Fragment(scan, Distribution.SPLITS, List.of()), keys, byteCount);
-    copiesByStageId.put(stageId, copy);
-    copiedBytes += (1 - uncoveredFraction) * byteCount;
+    projectionsByStageId.put(stageId, projection);
+    projectedBytes += (1 - uncoveredFraction) * byteCount;
     return createReader(stageId, scan.outputs(), keys);
   }
 
@@ -91,7 +91,7 @@ final class StageList {
   }
 
   long estimateExchangeBytes() {
-    return (long) Math.max(0, entries.stream().mapToDouble(Entry::byteCount).sum() - copiedBytes);
+    return (long) Math.max(0, entries.stream().mapToDouble(Entry::byteCount).sum() - projectedBytes);
   }
 
   /** Gives the stages that one stage reads by partition the same partition count. */
@@ -119,15 +119,15 @@ final class StageList {
         groupPartitionCounts[groupId] = partitionCount;
       }
     }
-    Map<Integer, Integer> copyPartitionCounts = new HashMap<>();
-    copiesByStageId.forEach(
-        (id, copy) -> copyPartitionCounts.put(findGroup(groupIds, id), copy.bucketCount()));
-    copyPartitionCounts.forEach((groupId, count) -> groupPartitionCounts[groupId] = count);
+    Map<Integer, Integer> bucketCountsByGroup = new HashMap<>();
+    projectionsByStageId.forEach(
+        (id, projection) -> bucketCountsByGroup.put(findGroup(groupIds, id), projection.bucketCount()));
+    bucketCountsByGroup.forEach((groupId, count) -> groupPartitionCounts[groupId] = count);
     BitSet hashedGroups = new BitSet();
     for (int id = 0; id < entries.size(); id++) {
       int groupId = findGroup(groupIds, id);
       List<Column> keys = entries.get(id).keys();
-      if (copyPartitionCounts.containsKey(groupId)
+      if (bucketCountsByGroup.containsKey(groupId)
           ? !RowPartitioner.canKeepPages(ColumnLayout.getTypes(keys))
           : !isDenseKey(keys, groupPartitionCounts[groupId])) {
         hashedGroups.set(groupId);
@@ -147,7 +147,7 @@ final class StageList {
               fragment.ranges(),
               keepsPages,
               keepsPages == RowPartitioner.canKeepPages(ColumnLayout.getTypes(entry.keys()))
-                  ? copiesByStageId.get(stages.size())
+                  ? projectionsByStageId.get(stages.size())
                   : null));
     }
     return List.copyOf(stages);

@@ -81,7 +81,7 @@ public final class StagePlanner {
   private final MergeTreePlanner treePlanner;
   private final PartitionedWriteInput writeInput;
   private final SortPartitioner sortPartitioner;
-  private final CopyPlanner copyPlanner;
+  private final ProjectionPlanner projectionPlanner;
 
   /** The fragment that starts with each read of a shared stage. */
   private final Map<ExchangeRead, Fragment> sharedReaders = new HashMap<>();
@@ -103,7 +103,7 @@ public final class StagePlanner {
       CardinalityEstimator estimator,
       OptimizerSettings settings,
       IdAllocator idAllocator,
-      @Nullable CopyAdvisor copyAdvisor) {
+      @Nullable ProjectionAdvisor projectionAdvisor) {
     this.estimator = estimator;
     this.settings = settings;
     this.idAllocator = idAllocator;
@@ -119,11 +119,11 @@ public final class StagePlanner {
                     : null);
     treePlanner = new MergeTreePlanner(settings, estimator, stages);
     sortPartitioner = new SortPartitioner(estimator, settings, idAllocator, stages);
-    copyPlanner =
-        new CopyPlanner(
+    projectionPlanner =
+        new ProjectionPlanner(
             settings.isEnabled(Rewrite.BUCKETED_COPIES)
                     && settings.isEnabled(Rewrite.PAGE_PARTITIONING)
-                ? copyAdvisor
+                ? projectionAdvisor
                 : null,
             estimator,
             costModel,
@@ -543,9 +543,9 @@ public final class StagePlanner {
     }
     List<Column> probeKeys = partitionKeys.stream().map(JoinKey::left).toList();
     List<Column> buildKeys = partitionKeys.stream().map(JoinKey::right).toList();
-    if (copyPlanner.isBucketKey(probe, probeKeys)) {
-      probe = copyPlanner.partitionJoinInput(probe, probeKeys, estimator.getSize(join.left()));
-      build = copyPlanner.partitionJoinInput(build, buildKeys, estimator.getSize(join.right()));
+    if (projectionPlanner.isBucketKey(probe, probeKeys)) {
+      probe = projectionPlanner.partitionJoinInput(probe, probeKeys, estimator.getSize(join.left()));
+      build = projectionPlanner.partitionJoinInput(build, buildKeys, estimator.getSize(join.right()));
     }
     probe = partitionBy(probe, join.left(), probeKeys);
     build = partitionBy(build, join.right(), buildKeys);
@@ -661,7 +661,7 @@ public final class StagePlanner {
     Fragment buckets =
         isPartitioningWrite
             ? input
-            : copyPlanner.partitionGroups(input, keys, shuffledRows, ranges.isGroupedBy(keys));
+            : projectionPlanner.partitionGroups(input, keys, shuffledRows, ranges.isGroupedBy(keys));
     if (buckets.distribution() == input.distribution()) {
       return ranges;
     }

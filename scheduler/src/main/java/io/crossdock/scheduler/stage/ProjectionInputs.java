@@ -9,9 +9,9 @@ import com.google.common.primitives.Ints;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
 import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,27 +25,27 @@ import java.util.TreeMap;
  * Decides which buckets the inputs of a stage must shuffle. Reports only predict what workers hold:
  * an attempt that can read a bucket from no replica fails, and the inputs then shuffle that bucket.
  */
-final class CopyInputs {
+final class ProjectionInputs {
   /** Each miss costs an attempt, so after this many the stage gets all its rows by shuffle. */
   private static final int MAX_MISS_COUNT = 2;
 
   private final StageRun consumer;
   private final JobSpec job;
   private final JobWorkers workers;
-  private final CopyInventory inventory;
+  private final ProjectionInventory inventory;
   private final List<StageRun> producers;
-  private final List<CopyOutput> outputs;
+  private final List<ProjectionOutput> outputs;
   private final int bucketCount;
 
   /** By bucket, its holders at the layout of the consumer. */
   private PlacementMap holders = PlacementMap.EMPTY;
 
-  private CopyInputs(
+  private ProjectionInputs(
       StageRun consumer,
       List<StageRun> producers,
       JobSpec job,
       JobWorkers workers,
-      CopyInventory inventory) {
+      ProjectionInventory inventory) {
     this.consumer = consumer;
     this.producers = producers;
     this.job = job;
@@ -53,28 +53,28 @@ final class CopyInputs {
     this.inventory = inventory;
     outputs =
         producers.stream()
-            .map(producer -> new CopyOutput(producer, job, workers, inventory))
+            .map(producer -> new ProjectionOutput(producer, job, workers, inventory))
             .toList();
     bucketCount = producers.getFirst().stage.partitionCount();
   }
 
   /**
-   * Call before the layout of an input of {@code consumer} that has a {@link BucketedCopy}. The
+   * Call before the layout of an input of {@code consumer} that has a {@link StageProjection}. The
    * first call decides for all such inputs. If none has a part, they stay ordinary shuffles.
    */
   static void attachTo(
-      StageRun consumer, JobSpec job, JobWorkers workers, CopyInventory inventory) {
+      StageRun consumer, JobSpec job, JobWorkers workers, ProjectionInventory inventory) {
     List<StageRun> producers =
         consumer.inputs.stream().filter(input -> input.stage.copy() != null).toList();
-    if (consumer.copyInputs != null
+    if (consumer.projectionInputs != null
         || producers.stream().anyMatch(input -> input.hasChosenLayout)) {
       return;
     }
-    CopyInputs inputs = new CopyInputs(consumer, producers, job, workers, inventory);
+    ProjectionInputs inputs = new ProjectionInputs(consumer, producers, job, workers, inventory);
     if (inputs.outputs.stream().anyMatch(output -> !output.parts.isEmpty())) {
-      consumer.copyInputs = inputs;
+      consumer.projectionInputs = inputs;
       for (int index = 0; index < producers.size(); index++) {
-        producers.get(index).copyOutput = inputs.outputs.get(index);
+        producers.get(index).projectionOutput = inputs.outputs.get(index);
       }
     }
   }
@@ -85,8 +85,8 @@ final class CopyInputs {
    */
   private PlacementMap locateBuckets(PlacementMap placement) {
     long[] firstAdvantages = new long[bucketCount];
-    for (CopyOutput output : outputs) {
-      for (CopyOutput.Part part : output.parts) {
+    for (ProjectionOutput output : outputs) {
+      for (ProjectionOutput.Part part : output.parts) {
         long rowCount = part.held.part().rowCount();
         part.held.firstBuckets().stream().forEach(bucket -> firstAdvantages[bucket] += rowCount);
         part.held.secondBuckets().stream().forEach(bucket -> firstAdvantages[bucket] -= rowCount);
@@ -97,7 +97,7 @@ final class CopyInputs {
     int[] fillingReplicas = new int[bucketCount];
     Arrays.fill(fillingReplicas, PlacementMap.NONE);
     for (int bucket = 0; bucket < bucketCount; bucket++) {
-      int shard = placement.findShard(CopyPart.computePlacementHash(bucket, bucketCount));
+      int shard = placement.findShard(ProjectionPart.computePlacementHash(bucket, bucketCount));
       long advantage = firstAdvantages[bucket];
       firstReplicas[bucket] =
           (advantage < 0 ? placement.secondReplicas() : placement.firstReplicas())[shard];
@@ -206,8 +206,8 @@ final class CopyInputs {
             .orElse(senderName);
     boolean hasAskedHolder = senderName.equals(task.preferredWorker);
     consumer.rebuildPendingTasks();
-    for (CopyOutput output : outputs) {
-      for (CopyOutput.Part part : output.parts) {
+    for (ProjectionOutput output : outputs) {
+      for (ProjectionOutput.Part part : output.parts) {
         HeldPart held = inventory.findPart(part.held.part().id());
         BitSet buckets = held == null ? new BitSet() : held.findMissingBuckets();
         // A miss that no report explains, as of an evicted part, usually recurs for other buckets.
@@ -225,12 +225,12 @@ final class CopyInputs {
   }
 
   /** Makes the inputs ordinary shuffles. */
-  void disableCopies() {
+  void disableProjections() {
     outputs.forEach(output -> output.parts.forEach(output::addMissingTasks));
     for (StageRun producer : producers) {
-      producer.copyOutput = null;
+      producer.projectionOutput = null;
       producer.restartTasks(0, producer.tasks.size());
     }
-    consumer.copyInputs = null;
+    consumer.projectionInputs = null;
   }
 }

@@ -3,8 +3,8 @@ package io.crossdock.scheduler.stage;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.plan.table.ProjectionPart;
+import io.crossdock.protocol.derived.BucketReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.scheduler.membership.LiveWorker;
 import java.time.Duration;
@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * The logged parts of projections, and their buckets that connected replicas have reported. The
  * buckets are only a prediction. Thread-safe.
  */
-public final class CopyInventory {
+public final class ProjectionInventory {
   /**
    * A part, and the buckets that the first and the second replicas of their shards hold. Nobody
    * changes the sets.
    *
    * @param sizeBytes the sum over all workers
    */
-  public record HeldPart(CopyPart part, BitSet firstBuckets, BitSet secondBuckets, long sizeBytes) {
+  public record HeldPart(ProjectionPart part, BitSet firstBuckets, BitSet secondBuckets, long sizeBytes) {
     /** Returns a new set of the buckets that no replica holds. */
     public BitSet findMissingBuckets() {
       BitSet buckets = (BitSet) firstBuckets.clone();
@@ -42,7 +42,7 @@ public final class CopyInventory {
   }
 
   private record Holder(
-      String workerName, Map<String, CopyReport.Holding> holdingsByPartId, long limitBytes) {}
+      String workerName, Map<String, BucketReport.Holding> holdingsByPartId, long limitBytes) {}
 
   private final Supplier<PlacementMap> placement;
   private final Map<Connection, Holder> holders = new HashMap<>();
@@ -51,21 +51,21 @@ public final class CopyInventory {
   private final Map<String, HeldPart> heldPartsById = new HashMap<>();
 
   private PlacementMap heldPartsMap = PlacementMap.EMPTY;
-  private Map<String, CopyPart> partsById = Map.of();
+  private Map<String, ProjectionPart> partsById = Map.of();
 
-  CopyInventory(Supplier<PlacementMap> placement) {
+  ProjectionInventory(Supplier<PlacementMap> placement) {
     this.placement = placement;
   }
 
-  public synchronized void setParts(Map<String, CopyPart> loggedPartsById) {
+  public synchronized void setParts(Map<String, ProjectionPart> loggedPartsById) {
     partsById = loggedPartsById;
     heldPartsById.keySet().retainAll(partsById.keySet());
     notifyAll();
   }
 
-  public synchronized void applyReport(LiveWorker worker, CopyReport report) {
+  public synchronized void applyReport(LiveWorker worker, BucketReport report) {
     Holder previous = holders.get(worker.connection());
-    Map<String, CopyReport.Holding> holdings =
+    Map<String, BucketReport.Holding> holdings =
         previous == null ? new HashMap<>() : previous.holdingsByPartId();
     holdings.putAll(report.holdingsByPartId());
     holdings.values().removeIf(holding -> holding.buckets().isEmpty());
@@ -89,22 +89,22 @@ public final class CopyInventory {
       heldPartsMap = map;
       heldPartsById.clear();
     }
-    CopyPart part = partsById.get(partId);
+    ProjectionPart part = partsById.get(partId);
     return part == null ? null : heldPartsById.computeIfAbsent(partId, _ -> locateBuckets(part));
   }
 
-  private HeldPart locateBuckets(CopyPart part) {
+  private HeldPart locateBuckets(ProjectionPart part) {
     BitSet firstBuckets = new BitSet();
     BitSet secondBuckets = new BitSet();
     long sizeBytes = 0;
     for (Holder holder : holders.values()) {
-      CopyReport.Holding holding =
-          holder.holdingsByPartId().getOrDefault(part.id(), CopyReport.Holding.EMPTY);
+      BucketReport.Holding holding =
+          holder.holdingsByPartId().getOrDefault(part.id(), BucketReport.Holding.EMPTY);
       sizeBytes += holding.sizeBytes();
       int workerIndex = heldPartsMap.workerNames().indexOf(holder.workerName());
       for (int bucket : workerIndex < 0 ? List.<Integer>of() : holding.buckets()) {
         int shard =
-            heldPartsMap.findShard(CopyPart.computePlacementHash(bucket, part.bucketCount()));
+            heldPartsMap.findShard(ProjectionPart.computePlacementHash(bucket, part.bucketCount()));
         if (heldPartsMap.firstReplicas()[shard] == workerIndex) {
           firstBuckets.set(bucket);
         } else if (heldPartsMap.secondReplicas()[shard] == workerIndex) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param runColumn one of {@code columns} with few values, by which each bucket is ordered first
  * @param bucketCount the shard count when the part was built, a power of two
  */
-public record CopyPart(
+public record ProjectionPart(
     String id,
     long createdMillis,
     String relationId,

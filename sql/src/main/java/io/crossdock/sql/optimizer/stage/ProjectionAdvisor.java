@@ -1,13 +1,13 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The optimizer's view of the bucketed copies that workers hold. Calls can block on I/O. */
-public interface CopyAdvisor {
+/** The optimizer's view of the projections that workers hold. Calls can block on I/O. */
+public interface ProjectionAdvisor {
   /**
    * The parts that a scan can read. The shares are of the table's rows.
    *
@@ -15,7 +15,7 @@ public interface CopyAdvisor {
    * @param coveredShare those of them that are in a stored bucket
    * @param extraShare the rows of the parts' other files
    */
-  record Coverage(BucketedCopy copy, double scannedShare, double coveredShare, double extraShare) {
+  record Coverage(StageProjection projection, double scannedShare, double coveredShare, double extraShare) {
     /** Returns the fraction of the scanned rows that must be shuffled. */
     public double getUncoveredFraction() {
       return coveredShare >= scannedShare ? 0 : 1 - coveredShare / scannedShare;
@@ -32,9 +32,9 @@ public interface CopyAdvisor {
   @Nullable Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys);
 
   /**
-   * Records that the statement gains from a copy of {@code scan} that is bucketed by {@code keys}.
+   * Records that the statement gains from a projection of {@code scan} that is bucketed by {@code keys}.
    *
-   * @param shuffledBytes an estimate of its shuffle without any copy
+   * @param shuffledBytes an estimate of its shuffle without any projection
    * @param minCoverage the statement reads no parts that have a smaller share of its rows
    */
   void recordDemand(

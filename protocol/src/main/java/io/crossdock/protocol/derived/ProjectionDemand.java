@@ -17,7 +17,7 @@ import java.util.List;
  * @param minCoverage the statement reads no parts that have a smaller share of its rows
  * @param sizeFactor divides the size of a part; above 1 only in tests
  */
-public record CopyDemand(
+public record ProjectionDemand(
     long statementId,
     PlanNode.TableScan scan,
     List<TableColumn> keys,

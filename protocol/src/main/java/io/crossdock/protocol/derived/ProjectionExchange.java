@@ -2,7 +2,7 @@ package io.crossdock.protocol.derived;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.scan.ShardSet;
@@ -11,13 +11,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the rows of a stage with a {@link BucketedCopy} between its tasks and the stored buckets.
+ * Divides the rows of a stage with a {@link StageProjection} between its tasks and the stored buckets.
  * The tasks of no part output all their rows.
  *
  * @param stage the producer
  * @param hasShuffledRows false if no committed task has rows
  */
-public record CopyExchange(Stage stage, List<PartTasks> parts, boolean hasShuffledRows) {
+public record ProjectionExchange(Stage stage, List<PartTasks> parts, boolean hasShuffledRows) {
   /** Starts the segment name in the report of an attempt that cannot read a bucket. */
   private static final String MISSING_SEGMENT_PREFIX = "projection-bucket:";
 
@@ -54,7 +54,7 @@ public record CopyExchange(Stage stage, List<PartTasks> parts, boolean hasShuffl
     return (PlanNode.TableScan) stage.root();
   }
 
-  public BucketedCopy getCopy() {
+  public StageProjection getProjection() {
     return requireNonNull(stage.copy());
   }
 }

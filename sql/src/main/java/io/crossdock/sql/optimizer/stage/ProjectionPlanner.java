@@ -22,10 +22,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the shuffle of a fragment down to its scan if workers hold a bucketed copy of the scanned
+ * Moves the shuffle of a fragment down to its scan if workers hold a projection of the scanned
  * files, which then replaces that shuffle. See journal/projections-on-shards.md.
  */
-final class CopyPlanner {
+final class ProjectionPlanner {
   /** A bucket cannot be split, and a key with more rows per value may have hot values. */
   private static final double MAX_ROWS_PER_KEY = 16;
 
@@ -34,20 +34,20 @@ final class CopyPlanner {
   /** The uncovered rows lose their partial aggregation, whose gain the estimates often miss. */
   private static final double MIN_GROUP_COVERAGE = 0.6;
 
-  /** A scan that would gain from a complete copy. */
+  /** A scan that would gain from a complete projection. */
   private record Candidate(
-      TableScan scan, List<Column> keys, CopyAdvisor.Coverage coverage, InputSize shuffledRows) {}
+      TableScan scan, List<Column> keys, ProjectionAdvisor.Coverage coverage, InputSize shuffledRows) {}
 
-  private final @Nullable CopyAdvisor advisor;
+  private final @Nullable ProjectionAdvisor advisor;
   private final CardinalityEstimator estimator;
   private final CostModel costModel;
   private final StageList stages;
 
-  /** By their keys, the groups that need no copy unless a join shuffles them by the same keys. */
+  /** By their keys, the groups that need no projection unless a join shuffles them by the same keys. */
   private final Map<List<Column>, Candidate> rangeCandidates = new HashMap<>();
 
-  CopyPlanner(
-      @Nullable CopyAdvisor advisor,
+  ProjectionPlanner(
+      @Nullable ProjectionAdvisor advisor,
       CardinalityEstimator estimator,
       CostModel costModel,
       StageList stages) {
@@ -73,10 +73,10 @@ final class CopyPlanner {
     } else {
       recordDemand(candidate, MIN_GROUP_COVERAGE);
     }
-    return readCopy(input, candidate, MIN_GROUP_COVERAGE);
+    return readProjection(input, candidate, MIN_GROUP_COVERAGE);
   }
 
-  /** Prefers a single key, whose copy more queries can share. */
+  /** Prefers a single key, whose projection more queries can share. */
   private List<Column> chooseGroupKeys(Fragment input, List<Column> keys) {
     List<Column> scannedKeys =
         keys.stream()
@@ -97,7 +97,7 @@ final class CopyPlanner {
    */
   Fragment partitionJoinInput(Fragment input, List<Column> keys, InputSize shuffledRows) {
     Candidate groups = rangeCandidates.get(keys);
-    if (groups != null && prefersCopy(groups, shuffledRows)) {
+    if (groups != null && prefersProjection(groups, shuffledRows)) {
       recordDemand(groups, MIN_GROUP_COVERAGE);
     }
     Candidate candidate = findCandidate(input, keys, shuffledRows);
@@ -105,7 +105,7 @@ final class CopyPlanner {
       return input;
     }
     recordDemand(candidate, MIN_JOIN_COVERAGE);
-    return readCopy(input, candidate, MIN_JOIN_COVERAGE);
+    return readProjection(input, candidate, MIN_JOIN_COVERAGE);
   }
 
   private void recordDemand(Candidate candidate, double minCoverage) {
@@ -118,9 +118,9 @@ final class CopyPlanner {
             minCoverage);
   }
 
-  private Fragment readCopy(Fragment input, Candidate candidate, double minCoverage) {
+  private Fragment readProjection(Fragment input, Candidate candidate, double minCoverage) {
     TableScan scan = candidate.scan();
-    CopyAdvisor.Coverage coverage = candidate.coverage();
+    ProjectionAdvisor.Coverage coverage = candidate.coverage();
     if (coverage.coveredShare() <= minCoverage * coverage.scannedShare()) {
       return input;
     }
@@ -133,13 +133,13 @@ final class CopyPlanner {
       return input;
     }
     Fragment reader =
-        stages.addCopyExchange(
+        stages.addProjectionExchange(
             scan,
             candidate.keys(),
             estimator.getByteCount(scan),
-            coverage.copy(),
+            coverage.projection(),
             uncoveredFraction);
-    // Above a bare read, a later exchange would read the stage itself, which lacks the copy's rows.
+    // Above a bare read, a later exchange would read the stage itself, which lacks the projection's rows.
     return reader.withRoot(
         Plans.replaceNode(input.root(), scan, Project.ofColumns(reader.root(), scan.outputs())));
   }
@@ -175,19 +175,19 @@ final class CopyPlanner {
         || scan == null
         || !scan.outputs().containsAll(keys)
         || !isBucketKey(input, keys)
-        || !costModel.prefersCopy(0, shuffledRows)) {
+        || !costModel.prefersProjection(0, shuffledRows)) {
       return null;
     }
-    CopyAdvisor.Coverage coverage = advisor.findCoverage(scan, keys);
+    ProjectionAdvisor.Coverage coverage = advisor.findCoverage(scan, keys);
     if (coverage == null) {
       return null;
     }
     Candidate candidate = new Candidate(scan, keys, coverage, shuffledRows);
-    return prefersCopy(candidate, shuffledRows) ? candidate : null;
+    return prefersProjection(candidate, shuffledRows) ? candidate : null;
   }
 
-  private boolean prefersCopy(Candidate candidate, InputSize shuffledRows) {
-    return costModel.prefersCopy(
+  private boolean prefersProjection(Candidate candidate, InputSize shuffledRows) {
+    return costModel.prefersProjection(
         candidate.coverage().scannedShare()
             * estimator.getSourceRowCount(candidate.scan().source()),
         shuffledRows);

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.plan.table.FileId;
-import io.crossdock.protocol.derived.CopyExchange;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.protocol.derived.ProjectionExchange;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,10 +18,10 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * The buckets that a stage with a {@link BucketedCopy} must shuffle. See {@link CopyExchange}. The
+ * The buckets that a stage with a {@link StageProjection} must shuffle. See {@link ProjectionExchange}. The
  * files of a part get their tasks only when one of its buckets is needed.
  */
-final class CopyOutput {
+final class ProjectionOutput {
   /** One part that the job reads or builds. */
   static final class Part {
     final HeldPart held;
@@ -50,12 +50,12 @@ final class CopyOutput {
   private final JobWorkers workers;
   private final BitSet uncoveredSplitIndexes = new BitSet();
 
-  CopyOutput(StageRun run, JobSpec job, JobWorkers workers, CopyInventory inventory) {
+  ProjectionOutput(StageRun run, JobSpec job, JobWorkers workers, ProjectionInventory inventory) {
     this.run = run;
     this.job = job;
     this.workers = workers;
-    BucketedCopy copy = requireNonNull(run.stage.copy());
-    BucketedCopy.Build build = copy.build();
+    StageProjection projection = requireNonNull(run.stage.copy());
+    StageProjection.Build build = projection.build();
     List<FileId> splitFiles = FileIds.listIds(job.plan().getInput(run.dividedScanIds.getFirst()));
     Map<Long, FileId> scannedIds = HashMap.newHashMap(splitFiles.size());
     splitFiles.forEach(id -> scannedIds.put(id.pathHash(), id));
@@ -65,7 +65,7 @@ final class CopyOutput {
                 new Part(
                     new HeldPart(build.part(), new BitSet(), new BitSet(), 0),
                     BitSet.valueOf(build.buckets().words())))
-            : copy.partIds().stream()
+            : projection.partIds().stream()
                 .map(inventory::findPart)
                 .filter(Objects::nonNull)
                 // An adopted file can be overwritten after the optimizer has selected its part.
@@ -157,12 +157,12 @@ final class CopyOutput {
             .flatMapToInt(part -> IntStream.range(part.firstTask, part.endTask));
   }
 
-  CopyExchange describeExchange() {
-    return new CopyExchange(
+  ProjectionExchange describeExchange() {
+    return new ProjectionExchange(
         run.stage,
         parts.stream()
             .map(part ->
-                new CopyExchange.PartTasks(
+                new ProjectionExchange.PartTasks(
                     part.held.part().id(),
                     part.held.part().columns(),
                     part.held.part().runColumn(),

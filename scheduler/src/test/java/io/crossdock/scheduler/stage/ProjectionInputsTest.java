@@ -8,7 +8,7 @@ import com.google.common.primitives.Ints;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
@@ -16,7 +16,7 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
@@ -32,8 +32,8 @@ import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
-import io.crossdock.protocol.derived.CopyExchange;
-import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.protocol.derived.ProjectionExchange;
+import io.crossdock.protocol.derived.BucketReport;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
@@ -55,16 +55,16 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Worker {@code w} is the first replica of the buckets {@code w} and {@code w + 4}, and the next
  * worker is the second.
  */
-final class CopyInputsTest {
+final class ProjectionInputsTest {
   private static final int WORKER_COUNT = 4;
   private static final int PARTITION_COUNT = 8;
   private static final Split BASE_FILE = createSplit("base");
   private static final Split OTHER_FILE = createSplit("other");
-  private static final List<CopyPart> PARTS = List.of(createPart("base"), createPart("other"));
+  private static final List<ProjectionPart> PARTS = List.of(createPart("base"), createPart("other"));
   private static final TaskMetrics METRICS = new TaskMetrics(0, 0, 0, 0, 0, 0, 0);
 
   private record StartedTask(
-      SimulatedWorker worker, TaskAssignment assignment, CopyExchange exchange) {
+      SimulatedWorker worker, TaskAssignment assignment, ProjectionExchange exchange) {
     List<Set<Integer>> listShuffledBuckets() {
       return exchange.parts().stream()
           .map(part -> part.shuffledBuckets().streamShards().boxed().collect(Collectors.toSet()))
@@ -78,7 +78,7 @@ final class CopyInputsTest {
 
   private final QueryScheduler scheduler = new QueryScheduler(Runnable::run);
   private final List<SimulatedWorker> workers = new ArrayList<>();
-  private final Map<SimulatedWorker, CopyExchange> lastExchanges = new HashMap<>();
+  private final Map<SimulatedWorker, ProjectionExchange> lastExchanges = new HashMap<>();
   private JobSpec.@Nullable Durability durability;
 
   @BeforeEach
@@ -94,7 +94,7 @@ final class CopyInputsTest {
             IntStream.range(0, PARTITION_COUNT).map(shard -> shard % WORKER_COUNT).toArray(),
             IntStream.range(0, PARTITION_COUNT).map(shard -> (shard + 1) % WORKER_COUNT).toArray(),
             IntStream.range(0, PARTITION_COUNT).map(_ -> PlacementMap.NONE).toArray()));
-    scheduler.getCopyInventory().setParts(Maps.uniqueIndex(PARTS, CopyPart::id));
+    scheduler.getProjectionInventory().setParts(Maps.uniqueIndex(PARTS, ProjectionPart::id));
     for (int index = 0; index < WORKER_COUNT; index++) {
       reportBuckets(index, index, index + WORKER_COUNT);
     }
@@ -245,7 +245,7 @@ final class CopyInputsTest {
   void partThatLeftTheLogIsShuffled() {
     submitJob(BASE_FILE);
     StartedTask reader = takeTasks(1).getFirst();
-    scheduler.getCopyInventory().setParts(Map.of());
+    scheduler.getProjectionInventory().setParts(Map.of());
     reportMiss(reader, "base", 0);
     assertThat(takeOnlyTask(0).listShuffledBuckets())
         .allMatch(buckets -> buckets.size() == PARTITION_COUNT);
@@ -331,7 +331,7 @@ final class CopyInputsTest {
   @Test
   void workerWithOtherTasksTakesOnlyThePendingTaskWhoseBucketItHolds() {
     // Each bucket is then a task of its own.
-    scheduler.getCopyInventory().setParts(Map.of("base", createPart("base", 32_000_000)));
+    scheduler.getProjectionInventory().setParts(Map.of("base", createPart("base", 32_000_000)));
     reportBuckets(1, 1, 4, 5);
     submitJob(BASE_FILE);
     List<StartedTask> firstTasks = takeTasks(1);
@@ -437,7 +437,7 @@ final class CopyInputsTest {
                 .filter(StartStage.class::isInstance)
                 .map(StartStage.class::cast))
         .anyMatch(start -> start.stage().id() == 0)
-        .allMatch(start -> start.copyExchanges().isEmpty());
+        .allMatch(start -> start.projectionExchanges().isEmpty());
   }
 
   private void startOtherJobOnEveryWorker() {
@@ -508,23 +508,23 @@ final class CopyInputsTest {
     return new Split.File(FileSplit.ofFile(path, 1000, 1000, null));
   }
 
-  private static CopyPart createPart(String path) {
+  private static ProjectionPart createPart(String path) {
     return createPart(path, 1000);
   }
 
-  private static CopyPart createPart(String path, long rowCount) {
+  private static ProjectionPart createPart(String path, long rowCount) {
     FileId file = FileIds.computeId(((Split.File) createSplit(path)).file());
-    return new CopyPart(
+    return new ProjectionPart(
         path, 0, "parcels", List.of(), List.of(), null, PARTITION_COUNT, List.of(file), rowCount);
   }
 
   private void reportBuckets(int workerIndex, Integer... buckets) {
-    CopyReport.Holding holding = new CopyReport.Holding(List.of(buckets), 100);
+    BucketReport.Holding holding = new BucketReport.Holding(List.of(buckets), 100);
     scheduler
-        .getCopyInventory()
+        .getProjectionInventory()
         .applyReport(
             workers.get(workerIndex).identity,
-            new CopyReport(Map.of("base", holding, "other", holding), 0));
+            new BucketReport(Map.of("base", holding, "other", holding), 0));
   }
 
   private RunningJob submitJob(Split... splits) {
@@ -544,7 +544,7 @@ final class CopyInputsTest {
             false,
             null,
             false,
-            new BucketedCopy(PARTITION_COUNT, List.of("base", "other"), null)));
+            new StageProjection(PARTITION_COUNT, List.of("base", "other"), null)));
     for (int id = 1; id <= rootStageId; id++) {
       stages.add(
           new Stage(id, new PlanNode.ExchangeRead(id - 1, List.of(), false), List.of(), 1, false));
@@ -568,8 +568,8 @@ final class CopyInputsTest {
       for (MasterMessage message = worker.inbox.poll();
           message != null;
           message = worker.inbox.poll()) {
-        if (message instanceof StartStage stage && stage.copyExchanges().containsKey(0)) {
-          lastExchanges.put(worker, requireNonNull(stage.copyExchanges().get(0)));
+        if (message instanceof StartStage stage && stage.projectionExchanges().containsKey(0)) {
+          lastExchanges.put(worker, requireNonNull(stage.projectionExchanges().get(0)));
         } else if (message instanceof StartTasks start) {
           start
               .tasks()
@@ -611,7 +611,7 @@ final class CopyInputsTest {
     reportFailure(
         task,
         FailureKind.LOST_INPUT,
-        new SegmentId("query", new CopyExchange.MissingBucket(partId, bucket).formatSegmentName()));
+        new SegmentId("query", new ProjectionExchange.MissingBucket(partId, bucket).formatSegmentName()));
   }
 
   private void reportFailure(StartedTask task, FailureKind kind, @Nullable SegmentId lostInput) {

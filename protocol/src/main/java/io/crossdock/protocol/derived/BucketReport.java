@@ -9,7 +9,7 @@ import java.util.Map;
  * @param holdingsByPartId all buckets of each changed part
  * @param limitBytes the size of the worker's store
  */
-public record CopyReport(Map<String, Holding> holdingsByPartId, long limitBytes) {
+public record BucketReport(Map<String, Holding> holdingsByPartId, long limitBytes) {
   /** The buckets of one part on one worker, and the sum of their sizes. */
   public record Holding(List<Integer> buckets, long sizeBytes) {
     public static final Holding EMPTY = new Holding(List.of(), 0);

@@ -2,7 +2,7 @@ package io.crossdock.scheduler.derived;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
@@ -11,9 +11,9 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.protocol.derived.CopyDemand;
-import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
-import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import io.crossdock.protocol.derived.ProjectionDemand;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
+import io.crossdock.sql.optimizer.stage.ProjectionAdvisor;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -36,8 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finds and requests the projections of one statement. Not thread-safe. */
-public final class CopyRequests implements CopyAdvisor {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CopyRequests.class);
+public final class ProjectionRequests implements ProjectionAdvisor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProjectionRequests.class);
   private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(20);
 
   /** While a statement waits for one table, the builds of another can start. */
@@ -50,7 +50,7 @@ public final class CopyRequests implements CopyAdvisor {
   private final WorkloadClass workloadClass;
   private final int sizeFactor;
   private final long statementId = ThreadLocalRandom.current().nextLong();
-  private final Map<List<?>, CopyDemand> demands = new LinkedHashMap<>();
+  private final Map<List<?>, ProjectionDemand> demands = new LinkedHashMap<>();
   private final Set<String> usedPartIds = new HashSet<>();
   private final Set<String> awaitedPartIds = new HashSet<>();
 
@@ -59,7 +59,7 @@ public final class CopyRequests implements CopyAdvisor {
 
   private int waitCount;
 
-  public CopyRequests(
+  public ProjectionRequests(
       DerivedCatalog catalog,
       EvaluationContext context,
       WorkloadClass workloadClass,
@@ -71,7 +71,7 @@ public final class CopyRequests implements CopyAdvisor {
   }
 
   private Inventory readInventory() {
-    List<HeldPart> parts = catalog.scheduler.getCopyInventory().listParts();
+    List<HeldPart> parts = catalog.scheduler.getProjectionInventory().listParts();
     return new Inventory(
         parts,
         ProjectionPolicy.chooseBucketCount(
@@ -102,7 +102,7 @@ public final class CopyRequests implements CopyAdvisor {
     if (candidates.isEmpty()) {
       long tableRowCount = Math.max(1, catalog.tables.getStatistics(scan.source()).rowCount());
       return new Coverage(
-          new BucketedCopy(inventory.get().bucketCount(), List.of(), null),
+          new StageProjection(inventory.get().bucketCount(), List.of(), null),
           Math.min(1, (double) input.estimateRowCount() / tableRowCount),
           0,
           0);
@@ -132,7 +132,7 @@ public final class CopyRequests implements CopyAdvisor {
     }
     double tableRowCount = (double) Math.max(1, snapshot.rowCount);
     return new Coverage(
-        new BucketedCopy(
+        new StageProjection(
             inventory.get().bucketCount(),
             selected.stream().map(held -> held.part().id()).toList(),
             null),
@@ -154,7 +154,7 @@ public final class CopyRequests implements CopyAdvisor {
     double incompleteRowCount =
         inventory.get().parts().stream()
             .filter(held ->
-                coverage.copy().partIds().contains(held.part().id()) && held.getHeldFraction() < 1)
+                coverage.projection().partIds().contains(held.part().id()) && held.getHeldFraction() < 1)
             .mapToDouble(held -> held.part().rowCount())
             .sum();
     double rowScanBytes =
@@ -169,11 +169,11 @@ public final class CopyRequests implements CopyAdvisor {
                     scannedRowCount * coverage.getUncoveredFraction() + incompleteRowCount);
     demands.put(
         List.of(scan.scanId(), keys),
-        new CopyDemand(
+        new ProjectionDemand(
             statementId,
             scan,
             getSourceColumns(scan, keys),
-            coverage.copy().partIds().stream().filter(id -> !usedPartIds.contains(id)).toList(),
+            coverage.projection().partIds().stream().filter(id -> !usedPartIds.contains(id)).toList(),
             shuffledBytes + rowScanBytes * scannedRowCount - remainingBytes,
             remainingBytes,
             minCoverage,
@@ -188,10 +188,10 @@ public final class CopyRequests implements CopyAdvisor {
    * this object, and publish the demands of that plan.
    */
   public boolean publishDemands() {
-    List<CompletableFuture<CopyDemand.Reply>> replies = new ArrayList<>();
-    for (CopyDemand demand : demands.values()) {
+    List<CompletableFuture<ProjectionDemand.Reply>> replies = new ArrayList<>();
+    for (ProjectionDemand demand : demands.values()) {
       usedPartIds.addAll(demand.usedPartIds());
-      CompletableFuture<CopyDemand.Reply> reply = catalog.publishDemand(demand);
+      CompletableFuture<ProjectionDemand.Reply> reply = catalog.publishDemand(demand);
       if (demand.shuffledBytes() > 0 && waitCount < MAX_WAIT_COUNT) {
         replies.add(reply);
       }
@@ -208,7 +208,7 @@ public final class CopyRequests implements CopyAdvisor {
     return true;
   }
 
-  private static CopyDemand.Reply waitForReply(CompletableFuture<CopyDemand.Reply> reply) {
+  private static ProjectionDemand.Reply waitForReply(CompletableFuture<ProjectionDemand.Reply> reply) {
     while (true) {
       CancellationCheck.throwIfCancelled();
       try {
