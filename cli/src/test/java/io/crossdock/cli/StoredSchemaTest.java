@@ -37,7 +37,8 @@ class StoredSchemaTest {
   /** Only the job that builds a projection has these components, and no release has stored one. */
   private static final Set<String> UNSTORED_LINES =
       Set.of(
-          "Build.workerNamesByBucket: Map<Integer, String>", "ProjectionPart.directoryHashes: Set<Long>");
+          "Build.workerNamesByBucket: Map<Integer, String>",
+          "ProjectionPart.directoryHashes: Set<Long>");
 
   private record CachedStage(
       int id,

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param isIndeterminate true if a rerun of a task can produce different rows
  * @param keepsPages true if the only partition key is an integer whose runs of consecutive values
  *     go to one partition. It is the same for all stages that one stage reads by partition
- * @param copy not null if workers may hold rows of the stage, which then has one consumer.
- *     Stored plans have this name
+ * @param copy not null if workers may hold rows of the stage, which then has one consumer. Stored
+ *     plans have this name
  */
 public record Stage(
     int id,

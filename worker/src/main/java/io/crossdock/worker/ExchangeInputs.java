@@ -13,9 +13,9 @@ import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.shuffle.PartitionFilter;
 import io.crossdock.execution.shuffle.RowPartitioner;
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.protocol.derived.ProjectionExchange;
 import io.crossdock.storage.Counter;
 import io.crossdock.worker.context.WorkerConfig;
@@ -120,7 +120,8 @@ final class ExchangeInputs {
   }
 
   /**
-   * Returns the rows of the stage's own scan, without those that its consumer reads from a projection.
+   * Returns the rows of the stage's own scan, without those that its consumer reads from a
+   * projection.
    */
   SourceOperator removeProjectedRows(SourceOperator rows) {
     ProjectionExchange exchange = task.message.projectionExchanges().get(task.message.stage().id());

@@ -207,7 +207,8 @@ final class TaskMorsels {
     long partitionCount = (long) assignment.endPartition() - first;
     boolean requiresSinglePartitions =
         message.stage().ranges() != null
-            || message.projectionExchanges().keySet().stream().anyMatch(id -> id != message.stage().id());
+            || message.projectionExchanges().keySet().stream()
+                .anyMatch(id -> id != message.stage().id());
     long maxCount =
         requiresSinglePartitions
             ? Integer.MAX_VALUE

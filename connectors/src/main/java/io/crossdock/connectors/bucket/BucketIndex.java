@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * Describes the bytes of one bucket of a {@link ProjectionPart}. The bucket starts with the length and
- * the checksum of the encoded index, and the index. The extents follow, column by column.
+ * Describes the bytes of one bucket of a {@link ProjectionPart}. The bucket starts with the length
+ * and the checksum of the encoded index, and the index. The extents follow, column by column.
  *
  * @param runValues the bucket has the run column as indexes into these values
  */

@@ -19,8 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares plans on projections, cached hash tables and buckets with plans that shuffle and
- * build.
+ * Compares plans on projections, cached hash tables and buckets with plans that shuffle and build.
  */
 final class ShuffleAvoidanceResultTest {
   /** A limit on operator memory also bypasses the cached hash tables. */

@@ -2,17 +2,17 @@ package io.crossdock.protocol.derived;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.scan.ShardSet;
 import io.crossdock.plan.table.TableColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the rows of a stage with a {@link StageProjection} between its tasks and the stored buckets.
- * The tasks of no part output all their rows.
+ * Divides the rows of a stage with a {@link StageProjection} between its tasks and the stored
+ * buckets. The tasks of no part output all their rows.
  *
  * @param stage the producer
  * @param hasShuffledRows false if no committed task has rows

@@ -1,7 +1,7 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.protocol.derived.ProjectionDemand;
 import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
@@ -60,7 +60,8 @@ final class BuildSeries {
    *
    * @param preemption completes when a query waits behind a build in the batch class
    */
-  record Step(StageProjection.Build build, Request request, CompletableFuture<Boolean> preemption) {}
+  record Step(
+      StageProjection.Build build, Request request, CompletableFuture<Boolean> preemption) {}
 
   private record Candidate(Request request, List<StageProjection.Build> builds) {}
 

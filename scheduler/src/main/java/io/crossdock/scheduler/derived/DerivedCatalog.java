@@ -8,9 +8,9 @@ import io.crossdock.metadata.MetadataLog;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
-import io.crossdock.protocol.derived.ProjectionDemand;
 import io.crossdock.protocol.derived.BucketReport;
 import io.crossdock.protocol.derived.EntryReport;
+import io.crossdock.protocol.derived.ProjectionDemand;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Transport;
@@ -78,7 +78,8 @@ public final class DerivedCatalog implements AutoCloseable {
         (report, origin) ->
             workers
                 .findWorker(origin.getConnection())
-                .ifPresent(worker -> scheduler.getProjectionInventory().applyReport(worker, report)));
+                .ifPresent(
+                    worker -> scheduler.getProjectionInventory().applyReport(worker, report)));
     transport.registerHandler(
         ProjectionDemand.class,
         (demand, origin) -> builder.handleDemand(demand).thenAccept(origin::reply));

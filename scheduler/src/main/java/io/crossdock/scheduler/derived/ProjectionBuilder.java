@@ -14,7 +14,6 @@ import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.parquet.pruning.StatisticsFilter;
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.DistributedPlan;
@@ -25,18 +24,19 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.derived.ProjectionDemand;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.scheduler.stage.ProjectionInventory;
-import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.JobSpec;
+import io.crossdock.scheduler.stage.ProjectionInventory;
+import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
 import io.crossdock.scheduler.stage.RunningJob;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -278,7 +278,8 @@ final class ProjectionBuilder implements AutoCloseable {
     return new ProjectionPolicy.Capacity(
         bucketCount,
         bucket ->
-            map.findReplica(ProjectionPart.computePlacementHash(bucket, bucketCount), names::contains)
+            map.findReplica(
+                    ProjectionPart.computePlacementHash(bucket, bucketCount), names::contains)
                 != null,
         workers.stream().mapToInt(LiveWorker::coreCount).sum(),
         workers.stream()

@@ -2,12 +2,12 @@ package io.crossdock.scheduler.derived;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.TableColumn;
@@ -154,7 +154,8 @@ public final class ProjectionRequests implements ProjectionAdvisor {
     double incompleteRowCount =
         inventory.get().parts().stream()
             .filter(held ->
-                coverage.projection().partIds().contains(held.part().id()) && held.getHeldFraction() < 1)
+                coverage.projection().partIds().contains(held.part().id())
+                    && held.getHeldFraction() < 1)
             .mapToDouble(held -> held.part().rowCount())
             .sum();
     double rowScanBytes =
@@ -173,7 +174,9 @@ public final class ProjectionRequests implements ProjectionAdvisor {
             statementId,
             scan,
             getSourceColumns(scan, keys),
-            coverage.projection().partIds().stream().filter(id -> !usedPartIds.contains(id)).toList(),
+            coverage.projection().partIds().stream()
+                .filter(id -> !usedPartIds.contains(id))
+                .toList(),
             shuffledBytes + rowScanBytes * scannedRowCount - remainingBytes,
             remainingBytes,
             minCoverage,
@@ -208,7 +211,8 @@ public final class ProjectionRequests implements ProjectionAdvisor {
     return true;
   }
 
-  private static ProjectionDemand.Reply waitForReply(CompletableFuture<ProjectionDemand.Reply> reply) {
+  private static ProjectionDemand.Reply waitForReply(
+      CompletableFuture<ProjectionDemand.Reply> reply) {
     while (true) {
       CancellationCheck.throwIfCancelled();
       try {

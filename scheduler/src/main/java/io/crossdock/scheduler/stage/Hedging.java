@@ -76,7 +76,8 @@ final class Hedging {
     return stages.stream()
             .filter(StageRun::hasCompleteInputs)
             .allMatch(stage ->
-                stage.projectionInputs == null && stage.countDrivers() == stage.countDriversOn(suspect))
+                stage.projectionInputs == null
+                    && stage.countDrivers() == stage.countDriversOn(suspect))
         || plan.inputsByScanId().values().stream().mapToDouble(ScanInput::estimateRowCount).sum()
             <= (double) (MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount);
   }

@@ -577,7 +577,10 @@ final class JobCoordinator {
     if (stage.stage.copy() != null
         && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
       ProjectionInputs.attachTo(
-          requireNonNull(Iterables.getOnlyElement(stage.consumers)), spec, workers, projectionInventory);
+          requireNonNull(Iterables.getOnlyElement(stage.consumers)),
+          spec,
+          workers,
+          projectionInventory);
     }
     StageLayout layout =
         isOutputEmpty

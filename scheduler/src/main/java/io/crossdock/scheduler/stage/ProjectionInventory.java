@@ -27,7 +27,8 @@ public final class ProjectionInventory {
    *
    * @param sizeBytes the sum over all workers
    */
-  public record HeldPart(ProjectionPart part, BitSet firstBuckets, BitSet secondBuckets, long sizeBytes) {
+  public record HeldPart(
+      ProjectionPart part, BitSet firstBuckets, BitSet secondBuckets, long sizeBytes) {
     /** Returns a new set of the buckets that no replica holds. */
     public BitSet findMissingBuckets() {
       BitSet buckets = (BitSet) firstBuckets.clone();

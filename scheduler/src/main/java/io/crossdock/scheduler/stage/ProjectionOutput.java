@@ -18,8 +18,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * The buckets that a stage with a {@link StageProjection} must shuffle. See {@link ProjectionExchange}. The
- * files of a part get their tasks only when one of its buckets is needed.
+ * The buckets that a stage with a {@link StageProjection} must shuffle. See {@link
+ * ProjectionExchange}. The files of a part get their tasks only when one of its buckets is needed.
  */
 final class ProjectionOutput {
   /** One part that the job reads or builds. */

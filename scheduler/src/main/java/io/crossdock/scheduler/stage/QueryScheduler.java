@@ -43,7 +43,8 @@ public final class QueryScheduler implements Membership.Listener {
   private static final Executor MAILBOX_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("job-mailbox-", 1).daemon().factory());
 
-  private final ProjectionInventory projectionInventory = new ProjectionInventory(this::getPlacementMap);
+  private final ProjectionInventory projectionInventory =
+      new ProjectionInventory(this::getPlacementMap);
 
   private final Executor executor;
   private final LongSupplier nanoClock;

@@ -8,10 +8,10 @@ import com.google.common.collect.Multiset;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
@@ -475,7 +475,8 @@ final class StageRun {
   }
 
   void rebuildPendingTasks() {
-    pending = new PendingTasks(projectionInputs != null || needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
+    pending =
+        new PendingTasks(projectionInputs != null || needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
     tasks.stream().filter(Task::isPending).forEach(pending::addTask);
   }
 

@@ -6,15 +6,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
-import io.crossdock.plan.table.ProjectionPart;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.derived.ProjectionDemand;
 import io.crossdock.scheduler.stage.ProjectionInventory.HeldPart;
@@ -253,10 +253,12 @@ final class ProjectionPolicyTest {
   @Test
   void remainingBuildsGetTheColumnsOfLaterStatement() {
     runScan(0, 100, 0, 1);
-    CompletableFuture<ProjectionDemand.Reply> first = addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 1);
+    CompletableFuture<ProjectionDemand.Reply> first =
+        addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 1);
     BuildSeries.Step step = requireNonNull(series.startNextStep());
     assertThat(step.build().part().columns()).hasSameElementsAs(COLUMNS.subList(0, 2));
-    CompletableFuture<ProjectionDemand.Reply> second = addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 2);
+    CompletableFuture<ProjectionDemand.Reply> second =
+        addRequest(INTERACTIVE, 100_000_000, 0, 100, 0, 2);
     series.finishStep(step, true);
     assertThat(List.of(first, second)).noneMatch(CompletableFuture::isDone);
 

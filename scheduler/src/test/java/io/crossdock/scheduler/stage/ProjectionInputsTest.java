@@ -8,17 +8,17 @@ import com.google.common.primitives.Ints;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.scan.PlacementMap;
-import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.ProjectionPart;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
@@ -32,8 +32,8 @@ import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
-import io.crossdock.protocol.derived.ProjectionExchange;
 import io.crossdock.protocol.derived.BucketReport;
+import io.crossdock.protocol.derived.ProjectionExchange;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
@@ -60,7 +60,8 @@ final class ProjectionInputsTest {
   private static final int PARTITION_COUNT = 8;
   private static final Split BASE_FILE = createSplit("base");
   private static final Split OTHER_FILE = createSplit("other");
-  private static final List<ProjectionPart> PARTS = List.of(createPart("base"), createPart("other"));
+  private static final List<ProjectionPart> PARTS =
+      List.of(createPart("base"), createPart("other"));
   private static final TaskMetrics METRICS = new TaskMetrics(0, 0, 0, 0, 0, 0, 0);
 
   private record StartedTask(
@@ -611,7 +612,8 @@ final class ProjectionInputsTest {
     reportFailure(
         task,
         FailureKind.LOST_INPUT,
-        new SegmentId("query", new ProjectionExchange.MissingBucket(partId, bucket).formatSegmentName()));
+        new SegmentId(
+            "query", new ProjectionExchange.MissingBucket(partId, bucket).formatSegmentName()));
   }
 
   private void reportFailure(StartedTask task, FailureKind kind, @Nullable SegmentId lostInput) {

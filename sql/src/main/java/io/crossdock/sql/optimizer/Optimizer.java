@@ -34,12 +34,12 @@ import io.crossdock.sql.optimizer.rule.TableWriteSorter;
 import io.crossdock.sql.optimizer.rule.WindowAggregationRewriter;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.settings.Rewrite;
-import io.crossdock.sql.optimizer.stage.ProjectionAdvisor;
 import io.crossdock.sql.optimizer.stage.FrequentGroupRewriter;
 import io.crossdock.sql.optimizer.stage.HotWindowSplitter;
 import io.crossdock.sql.optimizer.stage.KeyedScanSharing;
 import io.crossdock.sql.optimizer.stage.MaterializationPlanner;
 import io.crossdock.sql.optimizer.stage.NotInPartitioner;
+import io.crossdock.sql.optimizer.stage.ProjectionAdvisor;
 import io.crossdock.sql.optimizer.stage.StagePlanner;
 import io.crossdock.sql.optimizer.stage.SubplanSharing;
 import io.crossdock.sql.optimizer.stage.TopNAggregationRewriter;
@@ -74,8 +74,8 @@ public final class Optimizer {
   }
 
   /**
-   * Like {@link #optimize(PlanNode)}, and reads the projections that {@code projectionAdvisor} finds. It
-   * applies the observations of {@code feedback}, and adds the plan's checks to it.
+   * Like {@link #optimize(PlanNode)}, and reads the projections that {@code projectionAdvisor}
+   * finds. It applies the observations of {@code feedback}, and adds the plan's checks to it.
    */
   public DistributedPlan optimize(
       PlanNode plan, @Nullable ProjectionAdvisor projectionAdvisor, SizeFeedback feedback) {

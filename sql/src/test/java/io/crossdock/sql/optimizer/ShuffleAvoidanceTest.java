@@ -2,10 +2,10 @@ package io.crossdock.sql.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.table.WriteTarget.PartitionField;
 import io.crossdock.plan.table.WriteTarget.Transform;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;

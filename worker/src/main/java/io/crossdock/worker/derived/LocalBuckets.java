@@ -39,7 +39,8 @@ public final class LocalBuckets implements BucketStore {
   private final ShardStore store;
   private final long limitBytes;
   private final Consumer<DeletedFiles> memoryEvictor;
-  private final Map<Connection, Map<String, BucketReport.Holding>> reportedHoldings = new HashMap<>();
+  private final Map<Connection, Map<String, BucketReport.Holding>> reportedHoldings =
+      new HashMap<>();
   private final Map<String, Long> unknownSinceNanosByPartId = new HashMap<>();
   private Map<String, BucketReport.Holding> holdings = Map.of();
   private long holdingsVersion = -1;
@@ -54,7 +55,9 @@ public final class LocalBuckets implements BucketStore {
 
   private static Section toSection(BucketId id, long sizeBytes) {
     return Section.ofObject(
-        id.getLocation(), sizeBytes, ProjectionPart.computePlacementHash(id.bucket(), id.bucketCount()));
+        id.getLocation(),
+        sizeBytes,
+        ProjectionPart.computePlacementHash(id.bucket(), id.bucketCount()));
   }
 
   @Override

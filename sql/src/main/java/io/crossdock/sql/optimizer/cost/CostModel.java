@@ -43,7 +43,9 @@ public final class CostModel {
   private static final int MIN_WAVE_LIMIT = 8;
   private static final double MAX_CACHE_PARTITIONS_PER_CORE = 4;
 
-  /** Every core reads a bucket of a projection, and a smaller one does not pay a driver's overhead. */
+  /**
+   * Every core reads a bucket of a projection, and a smaller one does not pay a driver's overhead.
+   */
   private static final double MIN_BUCKET_ROW_COUNT = 20_000;
 
   /** A build shuffles all scanned rows, which this many executions must be able to repay. */
@@ -144,7 +146,9 @@ public final class CostModel {
             : probeCost);
   }
 
-  /** Returns true if reading {@code scannedRowCount} rows of a projection costs less than a shuffle. */
+  /**
+   * Returns true if reading {@code scannedRowCount} rows of a projection costs less than a shuffle.
+   */
   public boolean prefersProjection(double scannedRowCount, InputSize shuffledRows) {
     return shuffledRows.rowCount()
             >= Math.max(SINGLE_TASK_ROW_COUNT, MIN_BUCKET_ROW_COUNT * settings.coreCount())

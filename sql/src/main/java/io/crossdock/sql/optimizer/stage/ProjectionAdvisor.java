@@ -1,8 +1,8 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.StageProjection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,8 @@ public interface ProjectionAdvisor {
    * @param coveredShare those of them that are in a stored bucket
    * @param extraShare the rows of the parts' other files
    */
-  record Coverage(StageProjection projection, double scannedShare, double coveredShare, double extraShare) {
+  record Coverage(
+      StageProjection projection, double scannedShare, double coveredShare, double extraShare) {
     /** Returns the fraction of the scanned rows that must be shuffled. */
     public double getUncoveredFraction() {
       return coveredShare >= scannedShare ? 0 : 1 - coveredShare / scannedShare;
@@ -32,7 +33,8 @@ public interface ProjectionAdvisor {
   @Nullable Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys);
 
   /**
-   * Records that the statement gains from a projection of {@code scan} that is bucketed by {@code keys}.
+   * Records that the statement gains from a projection of {@code scan} that is bucketed by {@code
+   * keys}.
    *
    * @param shuffledBytes an estimate of its shuffle without any projection
    * @param minCoverage the statement reads no parts that have a smaller share of its rows

@@ -36,14 +36,19 @@ final class ProjectionPlanner {
 
   /** A scan that would gain from a complete projection. */
   private record Candidate(
-      TableScan scan, List<Column> keys, ProjectionAdvisor.Coverage coverage, InputSize shuffledRows) {}
+      TableScan scan,
+      List<Column> keys,
+      ProjectionAdvisor.Coverage coverage,
+      InputSize shuffledRows) {}
 
   private final @Nullable ProjectionAdvisor advisor;
   private final CardinalityEstimator estimator;
   private final CostModel costModel;
   private final StageList stages;
 
-  /** By their keys, the groups that need no projection unless a join shuffles them by the same keys. */
+  /**
+   * By their keys, the groups that need no projection unless a join shuffles them by the same keys.
+   */
   private final Map<List<Column>, Candidate> rangeCandidates = new HashMap<>();
 
   ProjectionPlanner(
@@ -139,7 +144,8 @@ final class ProjectionPlanner {
             estimator.getByteCount(scan),
             coverage.projection(),
             uncoveredFraction);
-    // Above a bare read, a later exchange would read the stage itself, which lacks the projection's rows.
+    // Above a bare read, a later exchange would read the stage itself, which lacks the projection's
+    // rows.
     return reader.withRoot(
         Plans.replaceNode(input.root(), scan, Project.ofColumns(reader.root(), scan.outputs())));
   }

@@ -4,11 +4,11 @@ import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.PagedIndex;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.shuffle.RowPartitioner;
-import io.crossdock.plan.StageProjection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode.ExchangeRead;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.StageProjection;
 import io.crossdock.sql.optimizer.analysis.Determinism;
 import io.crossdock.sql.optimizer.cost.ColumnEstimate;
 import io.crossdock.sql.optimizer.cost.CostModel;
@@ -91,7 +91,8 @@ final class StageList {
   }
 
   long estimateExchangeBytes() {
-    return (long) Math.max(0, entries.stream().mapToDouble(Entry::byteCount).sum() - projectedBytes);
+    return (long)
+        Math.max(0, entries.stream().mapToDouble(Entry::byteCount).sum() - projectedBytes);
   }
 
   /** Gives the stages that one stage reads by partition the same partition count. */
@@ -120,8 +121,8 @@ final class StageList {
       }
     }
     Map<Integer, Integer> bucketCountsByGroup = new HashMap<>();
-    projectionsByStageId.forEach(
-        (id, projection) -> bucketCountsByGroup.put(findGroup(groupIds, id), projection.bucketCount()));
+    projectionsByStageId.forEach((id, projection) ->
+        bucketCountsByGroup.put(findGroup(groupIds, id), projection.bucketCount()));
     bucketCountsByGroup.forEach((groupId, count) -> groupPartitionCounts[groupId] = count);
     BitSet hashedGroups = new BitSet();
     for (int id = 0; id < entries.size(); id++) {

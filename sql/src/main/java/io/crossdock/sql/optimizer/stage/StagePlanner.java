@@ -544,8 +544,10 @@ public final class StagePlanner {
     List<Column> probeKeys = partitionKeys.stream().map(JoinKey::left).toList();
     List<Column> buildKeys = partitionKeys.stream().map(JoinKey::right).toList();
     if (projectionPlanner.isBucketKey(probe, probeKeys)) {
-      probe = projectionPlanner.partitionJoinInput(probe, probeKeys, estimator.getSize(join.left()));
-      build = projectionPlanner.partitionJoinInput(build, buildKeys, estimator.getSize(join.right()));
+      probe =
+          projectionPlanner.partitionJoinInput(probe, probeKeys, estimator.getSize(join.left()));
+      build =
+          projectionPlanner.partitionJoinInput(build, buildKeys, estimator.getSize(join.right()));
     }
     probe = partitionBy(probe, join.left(), probeKeys);
     build = partitionBy(build, join.right(), buildKeys);
@@ -661,7 +663,8 @@ public final class StagePlanner {
     Fragment buckets =
         isPartitioningWrite
             ? input
-            : projectionPlanner.partitionGroups(input, keys, shuffledRows, ranges.isGroupedBy(keys));
+            : projectionPlanner.partitionGroups(
+                input, keys, shuffledRows, ranges.isGroupedBy(keys));
     if (buckets.distribution() == input.distribution()) {
       return ranges;
     }
