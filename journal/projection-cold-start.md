@@ -94,7 +94,7 @@ Three changes followed.
 | First nightly join: s; shuffled GB, before compression | 355; 12.4 | 407; 4.1 |
 | Second nightly join, which builds its 11 columns, s | 230 | 90 |
 
-The first nightly join built half of the route plans before any query asked, and shuffled nothing beside the events' builds until 238 s. It ends later, because it waits for them in the batch class.
+The first nightly join built half of the route plans before any query asked, and the rest by 238 s. It ends later, because its own scan starts only then.
 The builds of the events still took 163 s for 182 task CPU-seconds, so they got a seventh of the cores as tasks.
 
 After a restart of all workers, only 112 to 118 of 128 buckets had two replicas. A worker's first repair skipped the peers that were not live yet, and the next one came 5 minutes later.
