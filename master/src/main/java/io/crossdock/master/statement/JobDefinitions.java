@@ -1,6 +1,5 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.sql.MissingComputedPathException;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
@@ -15,6 +14,7 @@ import io.crossdock.metastore.lease.JobOwnership;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.sql.MissingComputedPathException;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;

@@ -207,7 +207,8 @@ final class FileLoadTest {
     assertRefused("CREATE VIEW computed AS " + query, "a computed path in a view");
     assertRefused("SELECT * FROM read_csv(NULL)", "not NULL");
     runSql(session, "CREATE TABLE paths AS SELECT 'a.csv' AS path");
-    assertRefused("SELECT * FROM read_csv((SELECT max(path || random()) FROM paths))", "not constant");
+    assertRefused(
+        "SELECT * FROM read_csv((SELECT max(path || random()) FROM paths))", "not constant");
     assertRefused("SELECT * FROM paths, read_csv(path)", "path");
     runSql(session, "CREATE USER path_reader PASSWORD 'text'");
     try (Session reader = cluster.openSession("master-1", "path_reader")) {

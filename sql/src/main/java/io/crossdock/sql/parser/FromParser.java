@@ -368,7 +368,8 @@ final class FromParser {
     }
     SqlToken first = cursor.peekToken();
     parseExpression();
-    return new TableReference.Version(name, isTimestamp, getTextWithoutParameters(first, "AS OF")).toIdentifier();
+    return new TableReference.Version(name, isTimestamp, getTextWithoutParameters(first, "AS OF"))
+        .toIdentifier();
   }
 
   /** Returns the text from {@code first} on, which the resolver evaluates without parameters. */
@@ -431,7 +432,8 @@ final class FromParser {
       options.add(Map.entry(optionName, parseFileArgument(name)));
     }
     cursor.expectTokens(")");
-    return new TableReference.Files(name, literal == null, pattern, TokenCursor.collectOptions(options))
+    return new TableReference.Files(
+            name, literal == null, pattern, TokenCursor.collectOptions(options))
         .toIdentifier();
   }
 

@@ -43,13 +43,17 @@ public sealed interface TableReference {
                   + new Named(name).toIdentifier().getSimple();
           case Foreign(ForeignName name) ->
               Foreign.PREFIX + String.join("\0", name.catalog(), name.schema(), name.name());
-          case Files(String functionName, boolean isComputed, String pattern, Map<String, String> options) ->
+          case Files(
+                  String functionName,
+                  boolean isComputed,
+                  String pattern,
+                  Map<String, String> options) ->
               '\0'
                   + functionName
                   + '\0'
                   + isComputed
- + '\0'
- + pattern
+                  + '\0'
+                  + pattern
                   + options.entrySet().stream()
                       .map(option -> '\0' + option.getKey() + '\0' + option.getValue())
                       .collect(Collectors.joining());

@@ -1,8 +1,8 @@
 package io.crossdock.sql.validation;
 
-import io.crossdock.sql.MissingComputedPathException;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ForeignName;
+import io.crossdock.sql.MissingComputedPathException;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation;

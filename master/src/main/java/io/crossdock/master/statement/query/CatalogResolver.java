@@ -438,13 +438,17 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
       checkNoComputedPath();
     }
     PlanNode plan =
-        PlannedQuery.planQuery(new ParsedQuery("SELECT (%s)::text".formatted(expressionSql)), List.of(), scope).logical().root();
+        PlannedQuery.planQuery(
+                new ParsedQuery("SELECT (%s)::text".formatted(expressionSql)), List.of(), scope)
+            .logical()
+            .root();
     if (!LocalEvaluator.canEvaluate(plan)) {
       throw QueryException.createUnsupported("a path that is not constant");
     }
     List<List<ScalarValue>> rows = LocalEvaluator.evaluateRows(plan, scope.getEvaluationContext());
     if (rows.size() != 1 || !(rows.getFirst().getFirst() instanceof ScalarValue.BytesValue path)) {
-      throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "a path must be one value that is not NULL");
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "a path must be one value that is not NULL");
     }
     return path.toString();
   }
