@@ -122,10 +122,12 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [JSON, regular expressions and other slow kernels](function-kernels.md)
 - [Timing every operation against DuckDB](kernel-matrix.md)
 - [Partitioning the input of a large partial aggregation](deferred-aggregation.md)
+- [The CPU time of uncached queries](uncached-cpu.md)
 
 ## Tables and files
 
 - [Parquet encodings and the column cache](parquet-encodings.md)
+- [Parquet pages or lighter encodings on the workers' disks](local-encodings.md)
 - [The sort and the writer of a wide join](parquet-writer.md)
 - [Scans and the column cache at 170 million rows per core](column-cache.md)
 - [Reuse of partial aggregates](aggregate-reuse.md)
