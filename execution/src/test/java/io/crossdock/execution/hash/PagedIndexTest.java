@@ -11,10 +11,14 @@ class PagedIndexTest {
 
   @Test
   void findsRunsInWholePagesButNotInScatteredValues() {
-    long[] wholePages = LongStream.range(0, RowBatch.MAX_ROW_COUNT).map(row -> row / PAGE_SIZE * 32 * PAGE_SIZE + row % PAGE_SIZE).toArray();
+    long[] wholePages =
+        LongStream.range(0, RowBatch.MAX_ROW_COUNT)
+            .map(row -> row / PAGE_SIZE * 32 * PAGE_SIZE + row % PAGE_SIZE)
+            .toArray();
     assertThat(PagedIndex.hasPageRuns(wholePages, wholePages.length)).isTrue();
 
-    long[] scattered = LongStream.range(0, RowBatch.MAX_ROW_COUNT).map(row -> row * PAGE_SIZE).toArray();
+    long[] scattered =
+        LongStream.range(0, RowBatch.MAX_ROW_COUNT).map(row -> row * PAGE_SIZE).toArray();
     assertThat(PagedIndex.hasPageRuns(scattered, scattered.length)).isFalse();
   }
 }

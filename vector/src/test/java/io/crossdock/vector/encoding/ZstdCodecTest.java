@@ -15,7 +15,8 @@ class ZstdCodecTest {
       ByteSink frame = new ByteSink();
       ZstdCodec.storeBytes(input, 1, length, frame);
       byte[] output = new byte[length];
-      assertThat(ZstdCodec.decompressBytes(frame.getBytes(), 0, frame.getSize(), output, 0, length)).isEqualTo(length);
+      assertThat(ZstdCodec.decompressBytes(frame.getBytes(), 0, frame.getSize(), output, 0, length))
+          .isEqualTo(length);
       assertThat(output).isEqualTo(Arrays.copyOfRange(input, 1, 1 + length));
     }
   }
