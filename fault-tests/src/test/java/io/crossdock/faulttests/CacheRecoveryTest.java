@@ -80,7 +80,7 @@ class CacheRecoveryTest {
     long tableBytes =
         Long.parseLong(
             cluster
-                .queryRows("SELECT sum(stored_bytes) FROM system.shards WHERE role = 'first'")
+                .queryRows("SELECT sum(size_bytes) FROM \"numbers$files\"")
                 .getFirst());
     cluster.getCommands().startCluster(List.of("--workers=5"));
     waitForShardHolders(5);

@@ -103,14 +103,17 @@ class IndependentOutputsTest {
       blocked.blockFile(StreamFixture.listFiles(tableDirectory, ".parquet").getFirst());
       fixture.executeSql("RESUME JOB all_trips");
 
-      // The view commits once more before it restarts together with its reader.
-      fixture.waitForCheckpoints("trip_count", 5);
-      fixture.sendValues("trips", 1);
-      fixture.waitForRows("TABLE trip_count", "1");
-      fixture.waitForCheckpoints("trip_count", 5);
-      assertThat(fixture.queryRows("TABLE new_trips"))
-          .as("the view whose reader is blocked")
-          .containsExactly("1");
+      // The view's last commit before it restarts with its reader can include the first event.
+      for (int eventCount = 1; eventCount <= 3; eventCount++) {
+        fixture.waitForCheckpoints("trip_count", 5);
+        fixture.sendValues("trips", 1);
+        fixture.waitForRows("TABLE trip_count", String.valueOf(eventCount));
+        fixture.waitForCheckpoints("trip_count", 5);
+        assertThat(fixture.queryRows("TABLE new_trips"))
+            .as("the view whose reader is blocked")
+            .hasSize(eventCount)
+            .containsOnly("1");
+      }
     }
   }
 
