@@ -58,6 +58,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Budgets for recovery](recovery-budgets.md)
 - [CPU scheduler](cpu-scheduler.md)
 - [CPU time outside the operators](runtime-overhead.md)
+- [CPU time outside tasks, on separate machines](time-outside-tasks.md)
 - [The fixed cost of a query is mostly cold code](query-fixed-cost.md)
 - [The latency of queries under load](query-tail.md)
 - [Overload](overload.md)
