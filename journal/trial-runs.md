@@ -205,7 +205,7 @@ Times are medians in seconds since the submission, which follows a statement's w
 
 The run took 21 core-hours.
 
-## What stands in the way
+## What stood in the way after these runs
 
 1. **Heavy queries are too slow even alone.** q15 and q16 take 23 and 28 CPU-seconds in tasks, which is 3 to 3.5 s on 8 cores, and 5.3 and 6.4 s with their reads. A p95 of 4 s needs about half of that work.
 2. **Half of the busy time is still outside tasks.** Of the 30 GB sent, 12 go to the store, 9.5 are reads from peers, 3.8 fill replicas and 3.6 are shuffles.
@@ -216,3 +216,30 @@ The run took 21 core-hours.
 5. **A start from a new load stays overloaded** for at least 600 s, although its projections are complete after 247 s. Items 1 to 4 describe the run after the restart.
 
 The first three runs together took 55 core-hours. Starting the machines and generating the files takes 4 minutes, the load 10, and the run with its checks 14.
+
+## Four runs on the same machines
+
+[The questions](time-outside-tasks.md#questions) were where the time outside tasks goes, and whether a cold start now recovers. To afford four runs, the cluster had one master, and brokers and Garage nodes of **one core**.
+Those stores bound the nightly join, which took 38 to 44 s alone instead of 28 to 31, and so left the queries more CPU time. Loading took 625 s, and the machines 31 core-hours.
+
+A *cold* run started from a copy of the master's directory as of the load's end, with every later file removed from the workers' stores, and with new processes. Runs 5, 6 and 8 have the same arrivals, of seed 73.
+Each commit has many changes, **whose gains are not separated.** Runs 5 to 7 carried profilers, and runs 5 and 6 other collector options on some workers.
+
+| Times in seconds | 5: cold, `87608c35` | 6: restart with projections, `07218cb1` and the cache's index | 7: the same processes, seed 76 | 8: cold, `fe9258ad` and the entries' index |
+| --- | --- | --- | --- | --- |
+| Warm-up; measured | 300; 300 | 200; 240 | 20; 160 | 300; 200 |
+| A worker was killed | Yes | Yes | No | No |
+| Warm-up: p50; p95; p95 of short queries | 6.0; 203; 11.2 | 1.8; 35; 8.3 | | 2.5; 116; 9.4 |
+| Projections complete; last query of the backlog ended | 365; 475 | | | About 290; 345 |
+| **Measured: p50; p95** | 1.2; **45.9** | 0.38; **5.6** | 0.18; **4.2** | 0.44; **8.9** |
+| p95 of short; of medium queries | 2.9; 29.6 | 0.78; 5.5 | 0.76; 6.7 | 0.89; 8.9 |
+| Heavy: p50; slowest | 46; 149 | 5.2; 10.7 | 3.5; 4.5 | 7.4; 35 |
+| Nightly join under load; alone | 230; 40 | 74; 38 | 55 to 61 | 90; 44 |
+| Freshness p99; outside the recovery | 13.5; 4.7 | 11.5; 4.7 | | 4.9 |
+| Tasks; other busy time; stolen; idle | 39%; 45%; 9%; 7% | 33%; 40%; 7%; 19% | 25%; 33%; 7%; 35% | 37%; 37%; 6%; 20% |
+| Reads from peers | 1.9% | 3.4% | | |
+| Checks | The nightly join took 5.7 times its time alone | **All held** | **Answers not compared** | The nightly join took 2.06 times |
+
+No compared answer was wrong, and no statement failed. **A cold start now recovers,** after about 6 minutes. Until the projections are complete, heavy queries wait for up to 208 s, and the first nightly join takes 355 to 407 s.
+
+On the idle cluster at `cd5885b2`, q14, q14, q15 and q15 in turn built both tables twice, because q15 needs two more columns: 90 s and 109 s, with 17 and 25 GB sent. Under the mixed load, both demands were known before the first build.
