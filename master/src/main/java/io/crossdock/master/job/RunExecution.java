@@ -16,6 +16,7 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.DurablePin;
+import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.garbage.SnapshotPins;
@@ -300,61 +301,69 @@ final class RunExecution {
             run.scheduledTime(),
             _ -> {});
     if (!SqlTransaction.isTableWrite(parsed.statement())) {
-      // A query asks for admission itself, and must not wait for this run's own permit.
-      permit.close();
-      queries.markPermitReleased();
-      log.update(view -> recordStart(view, null));
-      try (StatementResult result =
-          new StatementExecutor(services, transaction)
-              .execute(parsed, List.of(), scope, cancellation)) {
-        result.skipRows();
-      }
-      transaction.getStatementPin().widen();
-      transaction.refreshView();
-    } else {
-      scope.getForeignCatalogs().closeWith(transaction.getStatementPin());
-      Optional<WritePlan> plan =
-          run.planLocation() == null
-              ? createPlan(parsed, scope.suspendCompaction(parsed.statement(), transaction))
-              : Optional.of(loadPlan(run.planLocation()));
-      if (plan.isPresent()) {
-        runTasks(plan.get(), transaction);
-      }
+      executeWithoutStoredPlan(parsed, scope, transaction);
+      return;
     }
+    scope.getForeignCatalogs().closeWith(transaction.getStatementPin());
+    if (run.planLocation() != null) {
+      runTasks(loadPlan(run.planLocation()), transaction);
+      return;
+    }
+    // Planning can run a query, which must not wait for the batch permit that this run holds.
+    StatementScope planningScope =
+        scope
+            .suspendCompaction(parsed.statement(), transaction)
+            .withSetting("workload_class", "interactive");
+    WritePlan.planWrite(runId, parsed, List.of(), planningScope, cancellation)
+        .ifPresent(plan -> {
+          if (scope.getForeignCatalogs().hasExportedSnapshot()) {
+            // No other master could continue this plan.
+            log.update(view -> Garbage.addDirectory(view, plan.getAbortDirectory()));
+            executeWithoutStoredPlan(parsed, scope, transaction);
+          } else {
+            storePlan(plan);
+            runTasks(plan, transaction);
+          }
+        });
   }
 
-  /** Plans the write, and makes the plan and its input files durable before any task runs. */
-  private Optional<WritePlan> createPlan(ParsedStatement parsed, StatementScope scope) {
-    // Planning can run a query, which must not wait for the batch permit that this run holds.
-    Optional<WritePlan> planned =
-        WritePlan.planWrite(
-            runId,
-            parsed,
-            List.of(),
-            scope.withSetting("workload_class", "interactive"),
-            cancellation);
-    planned.ifPresent(plan -> {
-      String location =
-          job.getPlanDirectory(run, services.context().config()) + "/epoch-" + lease.epoch();
-      try {
-        services.context().blobStore().writeAll(location, RecordCodec.encode(plan));
-      } catch (IOException e) {
-        throw new QueryException(
-            SqlState.IO_ERROR, "could not write %s: %s".formatted(location, e.getMessage()), e);
-      }
-      log.update(view -> {
-        recordStart(view, location);
-        new WriteIntent(
-                plan.getAbortDirectory(),
-                lease.masterName(),
-                lease.masterIncarnation(),
-                job.jobId(),
-                plan.getRewrittenTableId())
-            .addTo(view, runId);
-        view.put(DurablePin.KEYSPACE, runId, new DurablePin(plan.listReadVersions()));
-      });
+  /** A later epoch executes such a statement from its start. */
+  private void executeWithoutStoredPlan(
+      ParsedStatement parsed, StatementScope scope, SqlTransaction transaction) {
+    // A query asks for admission itself, and must not wait for this run's own permit.
+    permit.close();
+    queries.markPermitReleased();
+    log.update(view -> recordStart(view, null));
+    try (StatementResult result =
+        new StatementExecutor(services, transaction)
+            .execute(parsed, List.of(), scope, cancellation)) {
+      result.skipRows();
+    }
+    transaction.getStatementPin().widen();
+    transaction.refreshView();
+  }
+
+  /** Makes the plan and its input files durable before any task runs. */
+  private void storePlan(WritePlan plan) {
+    String location =
+        job.getPlanDirectory(run, services.context().config()) + "/epoch-" + lease.epoch();
+    try {
+      services.context().blobStore().writeAll(location, RecordCodec.encode(plan));
+    } catch (IOException e) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not write %s: %s".formatted(location, e.getMessage()), e);
+    }
+    log.update(view -> {
+      recordStart(view, location);
+      new WriteIntent(
+              plan.getAbortDirectory(),
+              lease.masterName(),
+              lease.masterIncarnation(),
+              job.jobId(),
+              plan.getRewrittenTableId())
+          .addTo(view, runId);
+      view.put(DurablePin.KEYSPACE, runId, new DurablePin(plan.listReadVersions()));
     });
-    return planned;
   }
 
   private WritePlan loadPlan(String location) {
