@@ -230,7 +230,7 @@ Each commit has many changes, **whose gains are not separated.** Runs 5 to 7 car
 | Warm-up; measured | 300; 300 | 200; 240 | 20; 160 | 300; 200 |
 | A worker was killed | Yes | Yes | No | No |
 | Warm-up: p50; p95; p95 of short queries | 6.0; 203; 11.2 | 1.8; 35; 8.3 | | 2.5; 116; 9.4 |
-| Projections complete; last query of the backlog ended | 365; 475 | | | About 290; 345 |
+| Projections complete; last query of the backlog ended | 365; 475 | | | 262; 345 |
 | **Measured: p50; p95** | 1.2; **45.9** | 0.38; **5.6** | 0.18; **4.2** | 0.44; **8.9** |
 | p95 of short; of medium queries | 2.9; 29.6 | 0.78; 5.5 | 0.76; 6.7 | 0.89; 8.9 |
 | Heavy: p50; slowest | 46; 149 | 5.2; 10.7 | 3.5; 4.5 | 7.4; 35 |
