@@ -59,6 +59,11 @@ The log names no file and no holder, only a range of batch numbers for each work
 
 ### Mistakes on the way
 
+- **Early commits had no backpressure.** At an interval of 100 ms, three views and a sink wrote more files than a local Garage took. The backlog grew unseen, and the next statement made the job wait for it.
+  That wait timed out after 20 s, and the job showed no event for over a minute: freshness p50 0.54 s, p99 62 s. The first design had hidden this, because it uploaded only what was still live.
+  The interval is now at least a twentieth of the backlog's age, and the wait times out only without progress. In a simulation with a slow store, a statement waits 7 minutes without that pacing, and under 1 with it.
+  The price is an interval of 2 s after a stall of 40 s, where the longest invisibility had been 1.35 s without pacing.
+- Both designs stopped committing in the fault scenario's outage of the store, this one after 8 s. A commit read a manifest that it had staged 40 checkpoints earlier, and that no cache had. The master now keeps its live staged manifests for 15 minutes.
 - The first recovery gave up after 10 minutes without a reply, also with no worker alive. After a downtime beyond Kafka's retention, it would have discarded checkpoints that the workers' disks still had.
   The wait now starts with the first live worker, and lasts an hour if the topic may have lost the events (`UploadRecoveryTest`).
 - A hold was first placed only by a transaction that had to wait. A new reader could then commit between a coordinator's check and its early commit. Every guarded transaction now writes the hold, which that commit reads.
@@ -72,6 +77,8 @@ The log names no file and no holder, only a range of batch numbers for each work
 ```sh
 scripts/test.sh -pl fault-tests -am -Dtest=FaultScenarioTest -Dfaults.scenarios=STAGED_CHECKPOINTS
 ```
+
+It ran once, before the pacing and the kept manifests, with three replays and no violation. After the loss of all disks, the replay had finished 6 s after its start.
 
 ## What remains before it can be the default
 
