@@ -78,7 +78,7 @@ The log names no file and no holder, only a range of batch numbers for each work
 scripts/test.sh -pl fault-tests -am -Dtest=FaultScenarioTest -Dfaults.scenarios=STAGED_CHECKPOINTS
 ```
 
-It ran once, before the pacing and the kept manifests, with three replays and no violation. After the loss of all disks, the replay had finished 6 s after its start.
+It ran once, before the pacing and the kept manifests, with four replays and no violation. After the loss of all disks, the replay had finished 6 s after its start.
 
 ## What remains before it can be the default
 
