@@ -28,11 +28,23 @@ final class MetadataListings {
   private final MetadataFiles metadataFiles;
 
   /** The expiry removes the listings of dropped tables. */
-  private final Cache<String, Listing> listingsByDirectory =
-      Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
+  private final Cache<String, Listing> listingsByDirectory;
+
+  private final Duration maxWait;
 
   MetadataListings(MetadataFiles metadataFiles) {
+    this(metadataFiles, Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build(), MAX_WAIT);
+  }
+
+  private MetadataListings(MetadataFiles metadataFiles, Cache<String, Listing> listingsByDirectory, Duration maxWait) {
     this.metadataFiles = metadataFiles;
+    this.listingsByDirectory = listingsByDirectory;
+    this.maxWait = maxWait;
+  }
+
+  /** Returns the same listings for checkpoints that take only a finished one. */
+  MetadataListings withoutWait() {
+    return new MetadataListings(metadataFiles, listingsByDirectory, Duration.ZERO);
   }
 
   /**
@@ -47,7 +59,7 @@ final class MetadataListings {
                 new Listing(
                     CompletableFuture.supplyAsync(
                         () -> metadataFiles.listFiles(directory), Thread::startVirtualThread),
-                    System.nanoTime() + MAX_WAIT.toNanos()));
+                    System.nanoTime() + maxWait.toNanos()));
     return Suppliers.memoize(() -> consumeListing(directory, listing));
   }
 

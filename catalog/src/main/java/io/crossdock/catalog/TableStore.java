@@ -135,7 +135,7 @@ public final class TableStore implements ScanPlanner {
     this.directoryResolver = UnaryOperator.identity();
   }
 
-  private TableStore(TableStore shared, UnaryOperator<String> directoryResolver) {
+  private TableStore(TableStore shared, UnaryOperator<String> directoryResolver, MetadataListings metadataListings) {
     this.blobStore = shared.blobStore;
     this.metadataFiles = shared.metadataFiles;
     this.readOnlyIo = shared.readOnlyIo;
@@ -145,7 +145,7 @@ public final class TableStore implements ScanPlanner {
     samples = shared.samples;
     this.tables = shared.tables;
     this.directoryResolver = directoryResolver;
-    metadataListings = shared.metadataListings;
+    this.metadataListings = metadataListings;
     confirmedClock = shared.confirmedClock;
     clockOffset = shared.clockOffset;
     latestVersionMillis = shared.latestVersionMillis;
@@ -174,7 +174,12 @@ public final class TableStore implements ScanPlanner {
    * resolver} gives for a table's metadata directory.
    */
   public TableStore withMetadataDirectories(UnaryOperator<String> resolver) {
-    return new TableStore(this, resolver);
+    return new TableStore(this, resolver, metadataListings);
+  }
+
+  /** Like {@link #withMetadataDirectories}, for commits that do not wait for a listing either. */
+  public TableStore withStagedMetadata(UnaryOperator<String> resolver) {
+    return new TableStore(this, resolver, metadataListings.withoutWait());
   }
 
   UnaryOperator<String> getDirectoryResolver() {

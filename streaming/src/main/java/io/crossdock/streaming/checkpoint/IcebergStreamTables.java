@@ -134,7 +134,7 @@ public final class IcebergStreamTables implements StreamTables {
     try (StagingBuffer buffer = staging.openBuffer(bufferName, holderKey)) {
       preparation.accept(
           new IcebergStreamTables(
-              store.withMetadataDirectories(buffer::resolveDirectory), pins, warehouse));
+              store.withStagedMetadata(buffer::resolveDirectory), pins, warehouse));
       Map<String, byte[]> files = buffer.takeFiles();
       if (!files.isEmpty() && !stager.test(FileBatch.encodeFiles(files))) {
         var _ = ConcurrentCalls.mapAll(files.entrySet(), file -> writeUnstaged(staging, file));
