@@ -35,7 +35,6 @@ public record SourceOffsets(
   /** The id that a Kafka client reports for every topic of a broker without topic ids. */
   public static final String ZERO_TOPIC_ID = "AAAAAAAAAAAAAAAAAAAAAA";
 
-  private static final int BACKLOG_END_VERSION = 5;
   private static final int MAX_FINGERPRINT_COUNT = 16;
 
   public SourceOffsets {
@@ -102,16 +101,6 @@ public record SourceOffsets(
     public Position withBacklogEndOffset(@Nullable Long offset) {
       return new Position(nextOffset, leaderEpoch, timeMillis, offset);
     }
-  }
-
-  /** Returns these offsets without the components that {@code clusterVersion} does not store. */
-  public SourceOffsets convertToVersion(int clusterVersion) {
-    if (clusterVersion >= BACKLOG_END_VERSION) {
-      return this;
-    }
-    Map<Integer, Position> converted = new TreeMap<>(positions);
-    converted.replaceAll((_, position) -> position.withBacklogEndOffset(null));
-    return new SourceOffsets(topicId, converted);
   }
 
   /**

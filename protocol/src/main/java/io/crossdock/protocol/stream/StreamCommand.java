@@ -43,7 +43,6 @@ public sealed interface StreamCommand {
    * @param packPrefix with a pack id, the directory of the packs of small files; null if there are
    *     none
    * @param stagesFiles whether files become durable through {@link StageFiles}
-   * @param clusterVersion that of the deployment's start
    */
   record Deploy(
       DeploymentId id,
@@ -55,8 +54,7 @@ public sealed interface StreamCommand {
       List<OutputState> outputs,
       CheckpointInterval interval,
       @Nullable String packPrefix,
-      boolean stagesFiles,
-      int clusterVersion) {
+      boolean stagesFiles) {
     /** Returns the index of the worker that reads a partition. */
     public int getReaderIndex(String sourceId, int partitionId) {
       return (firstReaderIndexes.getOrDefault(sourceId, 0) + partitionId) % workers.size();

@@ -153,8 +153,7 @@ record Deployment(
                 outputStates.stream().map(states -> states.get(index)).toList(),
                 interval,
                 packPrefix,
-                stagesFiles,
-                ClusterVersion.getVersion(start.snapshot())))
+                stagesFiles))
         .toList();
   }
 

@@ -127,8 +127,7 @@ final class Publications {
                 new MessageBatch(
                     checkpoint.getId(),
                     files,
-                    ClusterVersion.getVersion(transaction.getSnapshot())
-                        >= VersionRange.VERSION_5));
+                    /* startsWithTombstones= */ true));
           }
         });
   }

@@ -98,10 +98,7 @@ final class StateRewrites {
                         .orElse(0)));
   }
 
-  /** Returns true if a rewriting reader receives the changes of a rewriting view. */
-  static boolean connectsRewrites(MetadataSnapshot snapshot) {
-    return ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5;
-  }
+  
 
   static boolean isLarge(MetadataSnapshot snapshot, StreamOutput output, long scanBytes) {
     return scanBytes > MAX_CHECKPOINT_SCAN_BYTES || needsLargeRewrite(snapshot, output);
@@ -143,7 +140,7 @@ final class StateRewrites {
       return isFirstScan || tableInputIds.isEmpty() || plan.listViewIds().isEmpty();
     }
     return isFirstScan
-        && connectsRewrites(snapshot)
+        
         && readers.stream().noneMatch(reader -> joinsTablesInKeyedTask(reader.spec().plan()));
   }
 

@@ -76,8 +76,7 @@ public final class StoppedReaders {
   /** Events, lookups and a sink's writes cannot be repeated. */
   public static boolean canReset(MetadataView view, StreamOutput reader, Relation table) {
     StreamPlan plan = reader.spec().plan();
-    return ClusterVersion.getVersion(view) >= VersionRange.VERSION_5
-        && !new AccessControl(view, table.ownerName()).isMemberOf(reader.ownerName())
+    return  !new AccessControl(view, table.ownerName()).isMemberOf(reader.ownerName())
         && reader.sinkName() == null
         && plan.listSources().isEmpty()
         && plan.getTableScans().stream()

@@ -39,8 +39,7 @@ public final class ViewErasure {
       }
       StreamPlan plan = output.spec().plan();
       boolean needsRequest =
-          ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5
-              && !(plan.listViewIds().isEmpty()
+           !(plan.listViewIds().isEmpty()
                   && plan.listStages(StageHead.TableChanges.class).isEmpty());
       if (needsRequest) {
         transaction.put(ErasureRequest.KEYSPACE, output.getId(), new ErasureRequest());

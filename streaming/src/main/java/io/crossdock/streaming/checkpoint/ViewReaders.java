@@ -165,9 +165,7 @@ final class ViewReaders implements AutoCloseable {
     for (StreamOutput output : outputs) {
       boolean isRewriting = rewritingIds.contains(output.getId());
       for (String viewId : output.spec().plan().listViewIds()) {
-        boolean hasReceivedChanges =
-            isRewriting == rewritingIds.contains(viewId)
-                && (!isRewriting || StateRewrites.connectsRewrites(start));
+        boolean hasReceivedChanges = isRewriting == rewritingIds.contains(viewId);
         if (!hasReceivedChanges) {
           ViewCursor.ofCurrentVersion(start, viewId, isRewriting)
               .storeCursor(transaction, output.getId(), viewId);

@@ -91,8 +91,7 @@ final class Watermarks {
     Map<String, Long> watermarks = checkpoint.getWatermarks();
     Map<String, Long> timesByKey = new HashMap<>();
     Map<String, Long> tombstoneTimesByKey = new HashMap<>();
-    boolean storesDeadlines =
-        ClusterVersion.getVersion(transaction.getSnapshot()) >= VersionRange.VERSION_5;
+    
     for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
       for (StreamReport.OutputProgress progress : source.outputs()) {
         if (progress.highestEventMicros() != null) {
@@ -110,7 +109,7 @@ final class Watermarks {
               TimeUnit.MILLISECONDS.toMicros(progress.syncMillis() - skewMillis),
               Math::min);
         }
-        if (storesDeadlines && progress.tombstoneDeadlineMillis() != null) {
+        if ( progress.tombstoneDeadlineMillis() != null) {
           tombstoneTimesByKey.merge(
               StreamCatalog.buildTombstoneDeadlineKey(progress.outputId()),
               TimeUnit.MILLISECONDS.toMicros(progress.tombstoneDeadlineMillis() - skewMillis),

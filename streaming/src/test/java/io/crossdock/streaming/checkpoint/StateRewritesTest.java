@@ -30,30 +30,21 @@ class StateRewritesTest {
 
   @Test
   void defersALargeChangeOnlyIfNoOtherOutputMustCommitWithIt() {
-    assertThat(planRewrites("earlier-version", VersionRange.VERSION_5))
+    assertThat(planRewrites("earlier-version"))
         .containsExactly("independent");
   }
 
   @Test
   void defersALargeFirstScanWithItsReaders() {
-    assertThat(planRewrites(null, VersionRange.VERSION_5))
+    assertThat(planRewrites(null))
         .containsExactlyInAnyOrder("totals", "report", "reconciliation", "independent");
   }
 
-  @Test
-  void firstScanWithReadersIsPartOfACheckpointUntilTheUpgradeIsFinalized() {
-    assertThat(planRewrites(null, VersionRange.VERSION_5 - 1))
-        .containsExactlyInAnyOrder("reconciliation", "independent");
-  }
-
   /** Each output with a table has read it up to {@code metadataLocation}, and has a large scan. */
-  private static Set<String> planRewrites(@Nullable String metadataLocation, int clusterVersion) {
+  private static Set<String> planRewrites(@Nullable String metadataLocation) {
     ViewCursor cursor = new ViewCursor(metadataLocation, Map.of(), false);
     return StateRewrites.planRewrites(
             MetadataSnapshot.EMPTY
-                .withEntries(
-                    new Keyspace<>("cluster_version", ClusterVersion.class),
-                    Map.of("version", new ClusterVersion(clusterVersion)))
                 .withEntries(
                     CURSORS,
                     Map.of(

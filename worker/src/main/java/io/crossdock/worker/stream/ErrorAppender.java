@@ -37,13 +37,12 @@ final class ErrorAppender implements AutoCloseable {
   private final RowFiles retractedRows;
   private final PendingRowErrors rowErrors;
 
-  /** Without {@code writesRetractions}, the errors of earlier intervals stay. */
+  
   ErrorAppender(
       WorkerContext worker,
       OutputSpec spec,
       WriteTarget target,
-      OperatorContext context,
-      boolean writesRetractions) {
+      OperatorContext context) {
     addedRows = new RowFiles(new FileAppender(worker, target));
     retractedRows = new RowFiles(new FileAppender(worker, target));
     rowErrors =
@@ -52,12 +51,7 @@ final class ErrorAppender implements AutoCloseable {
             (values, reason) ->
                 addedRows.addRow(
                     buildGroupRow(spec, values, reason), values.length() + reason.length()),
-            (values, reason) -> {
-              if (writesRetractions) {
-                retractedRows.addRow(
-                    buildGroupRow(spec, values, reason), values.length() + reason.length());
-              }
-            });
+            (values, reason) -> retractedRows.addRow(buildGroupRow(spec, values, reason), values.length() + reason.length()));
   }
 
   void addEventError(SourceDefinition source, RecordChunk chunk, int recordIndex, String reason) {

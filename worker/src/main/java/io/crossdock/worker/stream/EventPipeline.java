@@ -71,7 +71,7 @@ final class EventPipeline implements AutoCloseable {
   private final String outputId;
   private final String sourceId;
   private final SourceDefinition source;
-  private final int clusterVersion;
+  
   private final OffsetTracker offsets;
   private final WatermarkTracker watermarks;
   private final TombstoneTracker tombstones;
@@ -92,7 +92,7 @@ final class EventPipeline implements AutoCloseable {
       StreamCommand.OutputState output,
       String sourceId) {
     this.sourceId = sourceId;
-    clusterVersion = deployment.getDeploy().clusterVersion();
+    
     OutputSpec spec = output.spec();
     outputId = spec.outputId();
     intervalStartMicros = deployment.getDeploy().interval().getNowMicros(outputId);
@@ -162,7 +162,7 @@ final class EventPipeline implements AutoCloseable {
     return offsets
         .getOffsets()
         .withAppliedVersions(appliedVersions == null ? Map.of() : appliedVersions.getVersions())
-        .convertToVersion(clusterVersion);
+        ;
   }
 
   LogPosition getPosition(int partitionId) {

@@ -45,7 +45,7 @@ final class JobGraph {
 
   private final List<Node> nodes = new ArrayList<>();
   private final int workerCount;
-  private final boolean connectsRewrites;
+  
   private final Map<KeyGroupId, GateId> gateIds = new HashMap<>();
 
   // The key of a node is its first key group.
@@ -55,7 +55,7 @@ final class JobGraph {
 
   JobGraph(StreamCommand.Deploy deploy) {
     workerCount = deploy.workers().size();
-    connectsRewrites = deploy.clusterVersion() >= VersionRange.VERSION_5;
+    
     for (StreamCommand.OutputState output : deploy.outputs()) {
       output.spec().plan().stages().forEach(stage -> nodes.add(new Node(output, stage)));
     }
@@ -110,8 +110,7 @@ final class JobGraph {
     boolean isRewriting = node.output().isRewriting();
     if (!isRewriting && node.stage().head() instanceof StageHead.SourceEvents) {
       count = workerCount;
-    } else if ((!isRewriting || connectsRewrites)
-        && node.stage().head() instanceof StageHead.ViewChanges view) {
+    } else if ( node.stage().head() instanceof StageHead.ViewChanges view) {
       for (Node origin : nodes) {
         if (origin.getSpec().outputId().equals(view.outputId())
             && origin.output().isRewriting() == isRewriting

@@ -156,9 +156,7 @@ final class KeyedTask extends StreamTask {
             interval.checkpointId(),
             interval.getNowMicros(id.outputId()),
             findFirstUnreadMicros(),
-            deployment.getDeploy().clusterVersion() >= VersionRange.VERSION_5
-                ? deployment.getWorker().config().nodeSecret()
-                : null);
+            deployment.getWorker().config().nodeSecret());
     if (!stored.ranges().isEmpty()) {
       migration = new RangeMigration(stateContext, (KeyedAggregation) operator);
       stored.ranges().forEach(migration::addMigrationSteps);

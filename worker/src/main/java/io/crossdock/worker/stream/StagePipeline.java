@@ -145,8 +145,7 @@ final class StagePipeline implements AutoCloseable {
                 deployment.getWorker(),
                 spec,
                 getIntervalTarget(spec.errorTable()),
-                context,
-                deployment.getDeploy().clusterVersion() >= VersionRange.VERSION_5));
+                context));
     List<CheckpointInterval.JoinedTable> tables =
         next.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))
