@@ -65,6 +65,24 @@ The full run creates the archives beside the scenarios, in about 70 s. Two attem
 modification times nor in sorted order. The tests' clusters now start from a build of links. Users get no archive, because it is valid for one JVM build and one set of files, and costs a training run.
 The commands gain only 0.2 of 1.7 s, since picocli's class files are too old to be archived. The AOT cache was not tried.
 
+## The full run
+
+`c227365b` passed in 1,549 s, so **the goal of 15 minutes is missed.** It was confined to 28 cores, on which the sixth scenario starts only after another has ended, and builds ran beside it.
+
+| Phase | Seconds | Before, on 32 cores | CPU seconds used | Before | Stolen by the host |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Scenarios and static checks | 821 | 838-923 | 16,551 | 17,937-18,910 | 4,328 |
+| All other tests | 699 | 889-1,080 | 14,360 | 18,363-20,538 | 2,786 |
+
+The first five scenarios ended after about 450 to 750 s. In the first 90 s, the host took 31% of the CPU time, and the first fault came after 161 s instead of 46 s. Each scenario still ran 31 to 137 builds of projections, for 65 to 407 s in all.
+Nodes of `fault-tests` used 21,200 of the 29,000 sampled CPU seconds, and the tasks' threads are only a third of a worker's. So the next gains are the product's fixed costs per statement and checkpoint: blob store requests, messages and Kafka polls.
+
+### Test JVMs shared the CPU time of one node
+
+In the first minutes of the second phase, tests of 0.1 s took 2 to 9 s, and `PrivilegeTest` 341 s against 70 s alone. Linux's autogroup scheduling divides the CPU time between sessions. `cluster start` gives each node its own, whereas
+all 34 test JVMs were in the script's, together with Spark, PostgreSQL and the `cluster` commands for which the fault tests wait. In-process clusters with timeouts of 5 s can fail under that.
+Each Maven build of that phase now has its own session. The effect was not measured before this entry. Nodes keep theirs, because the fault tests have latency limits.
+
 ## Tests that depended on timing
 
 | Test | Cause | Change |

@@ -11,6 +11,7 @@ export JAVA_HOME
 log_directory=target/test-logs
 machine_core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 core_count=$machine_core_count
+uses_sessions=false
 
 # Prints "class: reason" lines. Surefire's reports have every kind of skip: assumptions, conditions and @Disabled.
 list_skipped_tests() {
@@ -43,11 +44,20 @@ run_phase() (
     $((after[0] - before[0])) $((after[1] - before[1])) $((after[2] - before[2])) >>"$log_directory/phases"
 )
 
+# Linux divides the CPU time between sessions, and each node has its own. In one session, all test JVMs and clients
+# together would get the share of one node; see journal/ci-cpu-time.md.
+run_maven() (
+  $uses_sessions || exec ./mvnw "$@"
+  setsid --wait ./mvnw "$@" &
+  trap "kill -- -$!" HUP INT TERM
+  wait $!
+)
+
 # Runs Maven with the log $log_directory/$1.log. Prints the time of each test class, or the whole log after a failure.
 run_step() {
   local name=$1 log_file=$log_directory/$1.log start_seconds=$SECONDS
   shift
-  if ./mvnw --batch-mode --no-transfer-progress "$@" >"$log_file" 2>&1; then
+  if run_maven --batch-mode --no-transfer-progress "$@" >"$log_file" 2>&1; then
     grep --text 'Tests run:.* in ' "$log_file" || true
     echo "PASSED: $name in $((SECONDS - start_seconds)) s"
   else
@@ -178,6 +188,7 @@ run_all_phases() {
   prepare_class_archives "${other_cores[@]}"
   "${other_cores[@]}" "${checks[@]}" &
   wait $scenario_process_id
+  ! command -v setsid >/dev/null || uses_sessions=true
   run_on_cores 0 $((core_count / 2)) "${unit_tests[@]}" &
   "${archives[@]}" &
   "${fault_tests[@]}"
