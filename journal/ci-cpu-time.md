@@ -18,7 +18,7 @@ Wrong guesses: idle nodes cost almost nothing (under 1 s in 20 s), all Maven pro
 
 They took 840 to 920 s, against about 400 s at `75268793`. Recovery was not the cause. Each scenario ran 255 to 841 builds of projections, 92% of them for parts below 100,000 rows, such as
 a view of 101 rows or a table that is overwritten every few seconds. Each had 128 buckets and took 1 to 2 s, so one was nearly always running, and every step of a scenario waits until all clients have succeeded again.
-Small tables must now [repay their builds](../docs/caches.md#projections). With that and the options below, `WORKER_CRASHES` reached its fourth fault after 206 s instead of 453 s. The two gains were not separated.
+Small tables must now [repay their builds](../docs/caches.md#projections). With that and the options below, `WORKER_CRASHES` reached its fourth fault after 206 s instead of 453 s. The two gains were not separated, and the [full run](#the-full-run) gained far less.
 
 ## Options of the test JVMs
 
@@ -67,19 +67,19 @@ The commands gain only 0.2 of 1.7 s, since picocli's class files are too old to 
 
 ## The full run
 
-`c227365b` passed in 1,549 s, so **the goal of 15 minutes is missed.** It was confined to 28 cores, on which the sixth scenario starts only after another has ended, and builds ran beside it.
+`c227365b` passed in 1,549 s, so **the goal of 15 minutes is missed.** It was confined to 28 cores, and builds ran beside it.
 
 | Phase | Seconds | Before, on 32 cores | CPU seconds used | Before | Stolen by the host |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | Scenarios and static checks | 821 | 838-923 | 16,551 | 17,937-18,910 | 4,328 |
 | All other tests | 699 | 889-1,080 | 14,360 | 18,363-20,538 | 2,786 |
 
-The first five scenarios ended after about 450 to 750 s. In the first 90 s, the host took 31% of the CPU time, and the first fault came after 161 s instead of 46 s. Each scenario still ran 31 to 137 builds of projections, for 65 to 407 s in all.
+Five scenarios ran at a time, and ended after about 495 to 820 s; `MASTER_CRASHES` was last, so the late start of the sixth cost nothing. In the first 90 s, the host took 31% of the CPU time, and the first fault came after 161 to 176 s instead of 46 s. Each scenario still ran 31 to 137 builds of projections, for 65 to 407 s in all.
 Nodes of `fault-tests` used 21,200 of the 29,000 sampled CPU seconds, and the tasks' threads are only a third of a worker's. So the next gains are the product's fixed costs per statement and checkpoint: blob store requests, messages and Kafka polls.
 
 ### Test JVMs shared the CPU time of one node
 
-In the first minutes of the second phase, tests of 0.1 s took 2 to 9 s, and `PrivilegeTest` 341 s against 70 s alone. Linux's autogroup scheduling divides the CPU time between sessions. `cluster start` gives each node its own, whereas
+In the first minutes of the second phase, the short tests of `PrivilegeTest` took 2 to 18 s instead of under 2 s, and the class 341 s against 70 s alone. Linux's autogroup scheduling divides the CPU time between sessions. `cluster start` gives each node its own, whereas
 all 34 test JVMs were in the script's, together with Spark, PostgreSQL and the `cluster` commands for which the fault tests wait. In-process clusters with timeouts of 5 s can fail under that.
 Each Maven build of that phase now has its own session. The effect was not measured before this entry. Nodes keep theirs, because the fault tests have latency limits.
 
