@@ -3,7 +3,6 @@ package io.crossdock.streaming.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataView;

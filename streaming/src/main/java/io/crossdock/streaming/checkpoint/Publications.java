@@ -3,7 +3,6 @@ package io.crossdock.streaming.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.job.RestoreHold;
@@ -16,7 +15,6 @@ import io.crossdock.protocol.stream.MessageBatch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.rpc.VersionRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,10 +122,7 @@ final class Publications {
             Outbox.addBatch(
                 transaction,
                 outputId,
-                new MessageBatch(
-                    checkpoint.getId(),
-                    files,
-                    /* startsWithTombstones= */ true));
+                new MessageBatch(checkpoint.getId(), files, /* startsWithTombstones= */ true));
           }
         });
   }

@@ -1,7 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
 import com.google.common.collect.Maps;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
@@ -15,7 +14,6 @@ import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
-import io.crossdock.rpc.VersionRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -98,8 +96,6 @@ final class StateRewrites {
                         .orElse(0)));
   }
 
-  
-
   static boolean isLarge(MetadataSnapshot snapshot, StreamOutput output, long scanBytes) {
     return scanBytes > MAX_CHECKPOINT_SCAN_BYTES || needsLargeRewrite(snapshot, output);
   }
@@ -140,7 +136,6 @@ final class StateRewrites {
       return isFirstScan || tableInputIds.isEmpty() || plan.listViewIds().isEmpty();
     }
     return isFirstScan
-        
         && readers.stream().noneMatch(reader -> joinsTablesInKeyedTask(reader.spec().plan()));
   }
 

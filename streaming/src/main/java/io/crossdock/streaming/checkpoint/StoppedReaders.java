@@ -3,7 +3,6 @@ package io.crossdock.streaming.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableStore;
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.Garbage;
@@ -18,7 +17,6 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StreamPlan;
-import io.crossdock.rpc.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,7 +74,7 @@ public final class StoppedReaders {
   /** Events, lookups and a sink's writes cannot be repeated. */
   public static boolean canReset(MetadataView view, StreamOutput reader, Relation table) {
     StreamPlan plan = reader.spec().plan();
-    return  !new AccessControl(view, table.ownerName()).isMemberOf(reader.ownerName())
+    return !new AccessControl(view, table.ownerName()).isMemberOf(reader.ownerName())
         && reader.sinkName() == null
         && plan.listSources().isEmpty()
         && plan.getTableScans().stream()

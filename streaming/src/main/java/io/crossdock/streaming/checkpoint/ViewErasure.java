@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.stream.ErasureRequest;
@@ -13,7 +12,6 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.protocol.stream.StreamReport;
-import io.crossdock.rpc.VersionRange;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,8 +37,8 @@ public final class ViewErasure {
       }
       StreamPlan plan = output.spec().plan();
       boolean needsRequest =
-           !(plan.listViewIds().isEmpty()
-                  && plan.listStages(StageHead.TableChanges.class).isEmpty());
+          !(plan.listViewIds().isEmpty()
+              && plan.listStages(StageHead.TableChanges.class).isEmpty());
       if (needsRequest) {
         transaction.put(ErasureRequest.KEYSPACE, output.getId(), new ErasureRequest());
       }

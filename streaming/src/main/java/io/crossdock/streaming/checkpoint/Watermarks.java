@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -14,7 +13,6 @@ import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.StreamReport;
-import io.crossdock.rpc.VersionRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +89,7 @@ final class Watermarks {
     Map<String, Long> watermarks = checkpoint.getWatermarks();
     Map<String, Long> timesByKey = new HashMap<>();
     Map<String, Long> tombstoneTimesByKey = new HashMap<>();
-    
+
     for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
       for (StreamReport.OutputProgress progress : source.outputs()) {
         if (progress.highestEventMicros() != null) {
@@ -109,7 +107,7 @@ final class Watermarks {
               TimeUnit.MILLISECONDS.toMicros(progress.syncMillis() - skewMillis),
               Math::min);
         }
-        if ( progress.tombstoneDeadlineMillis() != null) {
+        if (progress.tombstoneDeadlineMillis() != null) {
           tombstoneTimesByKey.merge(
               StreamCatalog.buildTombstoneDeadlineKey(progress.outputId()),
               TimeUnit.MILLISECONDS.toMicros(progress.tombstoneDeadlineMillis() - skewMillis),

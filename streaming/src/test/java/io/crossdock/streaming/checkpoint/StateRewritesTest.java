@@ -2,7 +2,6 @@ package io.crossdock.streaming.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamOutput;
@@ -12,7 +11,6 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
-import io.crossdock.rpc.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,8 +28,7 @@ class StateRewritesTest {
 
   @Test
   void defersALargeChangeOnlyIfNoOtherOutputMustCommitWithIt() {
-    assertThat(planRewrites("earlier-version"))
-        .containsExactly("independent");
+    assertThat(planRewrites("earlier-version")).containsExactly("independent");
   }
 
   @Test
@@ -44,13 +41,12 @@ class StateRewritesTest {
   private static Set<String> planRewrites(@Nullable String metadataLocation) {
     ViewCursor cursor = new ViewCursor(metadataLocation, Map.of(), false);
     return StateRewrites.planRewrites(
-            MetadataSnapshot.EMPTY
-                .withEntries(
-                    CURSORS,
-                    Map.of(
-                        "totals/stage-0", cursor,
-                        "reconciliation/stage-0", cursor,
-                        "independent/stage-0", cursor)),
+            MetadataSnapshot.EMPTY.withEntries(
+                CURSORS,
+                Map.of(
+                    "totals/stage-0", cursor,
+                    "reconciliation/stage-0", cursor,
+                    "independent/stage-0", cursor)),
             List.of(
                 createOutput("totals", TABLE),
                 createOutput("report", TOTALS),

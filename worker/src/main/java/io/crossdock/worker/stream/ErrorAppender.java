@@ -37,12 +37,8 @@ final class ErrorAppender implements AutoCloseable {
   private final RowFiles retractedRows;
   private final PendingRowErrors rowErrors;
 
-  
   ErrorAppender(
-      WorkerContext worker,
-      OutputSpec spec,
-      WriteTarget target,
-      OperatorContext context) {
+      WorkerContext worker, OutputSpec spec, WriteTarget target, OperatorContext context) {
     addedRows = new RowFiles(new FileAppender(worker, target));
     retractedRows = new RowFiles(new FileAppender(worker, target));
     rowErrors =
@@ -51,7 +47,9 @@ final class ErrorAppender implements AutoCloseable {
             (values, reason) ->
                 addedRows.addRow(
                     buildGroupRow(spec, values, reason), values.length() + reason.length()),
-            (values, reason) -> retractedRows.addRow(buildGroupRow(spec, values, reason), values.length() + reason.length()));
+            (values, reason) ->
+                retractedRows.addRow(
+                    buildGroupRow(spec, values, reason), values.length() + reason.length()));
   }
 
   void addEventError(SourceDefinition source, RecordChunk chunk, int recordIndex, String reason) {

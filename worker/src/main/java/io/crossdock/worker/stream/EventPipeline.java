@@ -71,7 +71,7 @@ final class EventPipeline implements AutoCloseable {
   private final String outputId;
   private final String sourceId;
   private final SourceDefinition source;
-  
+
   private final OffsetTracker offsets;
   private final WatermarkTracker watermarks;
   private final TombstoneTracker tombstones;
@@ -92,7 +92,7 @@ final class EventPipeline implements AutoCloseable {
       StreamCommand.OutputState output,
       String sourceId) {
     this.sourceId = sourceId;
-    
+
     OutputSpec spec = output.spec();
     outputId = spec.outputId();
     intervalStartMicros = deployment.getDeploy().interval().getNowMicros(outputId);
@@ -161,8 +161,7 @@ final class EventPipeline implements AutoCloseable {
   SourceOffsets getOffsets() {
     return offsets
         .getOffsets()
-        .withAppliedVersions(appliedVersions == null ? Map.of() : appliedVersions.getVersions())
-        ;
+        .withAppliedVersions(appliedVersions == null ? Map.of() : appliedVersions.getVersions());
   }
 
   LogPosition getPosition(int partitionId) {

@@ -9,7 +9,6 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
-import io.crossdock.rpc.VersionRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -45,7 +44,7 @@ final class JobGraph {
 
   private final List<Node> nodes = new ArrayList<>();
   private final int workerCount;
-  
+
   private final Map<KeyGroupId, GateId> gateIds = new HashMap<>();
 
   // The key of a node is its first key group.
@@ -55,7 +54,7 @@ final class JobGraph {
 
   JobGraph(StreamCommand.Deploy deploy) {
     workerCount = deploy.workers().size();
-    
+
     for (StreamCommand.OutputState output : deploy.outputs()) {
       output.spec().plan().stages().forEach(stage -> nodes.add(new Node(output, stage)));
     }
@@ -110,7 +109,7 @@ final class JobGraph {
     boolean isRewriting = node.output().isRewriting();
     if (!isRewriting && node.stage().head() instanceof StageHead.SourceEvents) {
       count = workerCount;
-    } else if ( node.stage().head() instanceof StageHead.ViewChanges view) {
+    } else if (node.stage().head() instanceof StageHead.ViewChanges view) {
       for (Node origin : nodes) {
         if (origin.getSpec().outputId().equals(view.outputId())
             && origin.output().isRewriting() == isRewriting

@@ -25,7 +25,6 @@ import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.TaskPhases;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.WorkloadClass;

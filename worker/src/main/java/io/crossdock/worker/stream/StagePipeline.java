@@ -22,7 +22,6 @@ import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamReport;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
@@ -142,10 +141,7 @@ final class StagePipeline implements AutoCloseable {
         new IntervalFiles(
             new SinkAppender(deployment.getWorker(), getIntervalTarget(spec.table()), context),
             new ErrorAppender(
-                deployment.getWorker(),
-                spec,
-                getIntervalTarget(spec.errorTable()),
-                context));
+                deployment.getWorker(), spec, getIntervalTarget(spec.errorTable()), context));
     List<CheckpointInterval.JoinedTable> tables =
         next.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))
