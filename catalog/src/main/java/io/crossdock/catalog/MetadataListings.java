@@ -33,10 +33,14 @@ final class MetadataListings {
   private final Duration maxWait;
 
   MetadataListings(MetadataFiles metadataFiles) {
-    this(metadataFiles, Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build(), MAX_WAIT);
+    this(
+        metadataFiles,
+        Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build(),
+        MAX_WAIT);
   }
 
-  private MetadataListings(MetadataFiles metadataFiles, Cache<String, Listing> listingsByDirectory, Duration maxWait) {
+  private MetadataListings(
+      MetadataFiles metadataFiles, Cache<String, Listing> listingsByDirectory, Duration maxWait) {
     this.metadataFiles = metadataFiles;
     this.listingsByDirectory = listingsByDirectory;
     this.maxWait = maxWait;

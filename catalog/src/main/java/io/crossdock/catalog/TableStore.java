@@ -135,7 +135,10 @@ public final class TableStore implements ScanPlanner {
     this.directoryResolver = UnaryOperator.identity();
   }
 
-  private TableStore(TableStore shared, UnaryOperator<String> directoryResolver, MetadataListings metadataListings) {
+  private TableStore(
+      TableStore shared,
+      UnaryOperator<String> directoryResolver,
+      MetadataListings metadataListings) {
     this.blobStore = shared.blobStore;
     this.metadataFiles = shared.metadataFiles;
     this.readOnlyIo = shared.readOnlyIo;
