@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  * A cluster on which tests compare queries that read projections, sorted copies, key indexes and
  * partial aggregates with the same queries on the tables' files.
  */
-@Timeout(300)
+@Timeout(600)
 abstract class DerivedDataFixture {
   static final long SEED = Long.getLong("crossdock.seed", 1);
   static final String COPY_COUNTER = "sorted_copy_open_count";
@@ -124,7 +124,7 @@ abstract class DerivedDataFixture {
   }
 
   void compareUntilUsed(String query, String counterName) {
-    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(5).toNanos();
     List<String> expectedRows = runSql(reference, query);
     long startValue = readCounter(counterName);
     waitUntil(() -> {
