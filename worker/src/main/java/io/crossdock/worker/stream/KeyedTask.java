@@ -25,7 +25,6 @@ import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.TaskPhases;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.WorkloadClass;
@@ -156,9 +155,7 @@ final class KeyedTask extends StreamTask {
             interval.checkpointId(),
             interval.getNowMicros(id.outputId()),
             findFirstUnreadMicros(),
-            deployment.getDeploy().clusterVersion() >= VersionRange.VERSION_5
-                ? deployment.getWorker().config().nodeSecret()
-                : null);
+            deployment.getWorker().config().nodeSecret());
     if (!stored.ranges().isEmpty()) {
       migration = new RangeMigration(stateContext, (KeyedAggregation) operator);
       stored.ranges().forEach(migration::addMigrationSteps);
