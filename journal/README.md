@@ -101,6 +101,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The optimizer works on plan records](optimizer.md)
 - [Rewrites that remove a shuffle or repeated work](plan-rewrites.md)
 - [Top-N over millions of groups](top-n-aggregation.md)
+- [Top-N from a table's frequent groups](frequent-groups.md)
+- [Hot keys in windows and outer joins](hot-keys.md)
 - [Recursive queries, and other queries that run during planning](planning-time-queries.md)
 - [Rows with several consumers](shared-rows.md)
 - [Queries on other schemas](untuned-queries.md)

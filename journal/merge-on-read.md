@@ -83,8 +83,10 @@ The existing suites were run once with vectors forced for all tables.
 - The priority assumed that only a row change finds a conflict. An `INSERT` finds that of an earlier `UPDATE` of its transaction too, and failed with an internal error in every fault scenario.
 - From reading the code: an overwrite followed by a `DELETE` in one transaction would have dropped the vectors, and the manifest entry of a removed vector keeps its partition value after an erasure.
 
+The fault suite's table with a sink, compaction and row changes now has vectors, and its counters stay copy-on-write. One of its queries is planned again, and another reads [frequent groups](frequent-groups.md).
+The first runs of the worker and master crashes with them found no violation.
+
 ## Open
 
 - Compaction and erasure shuffle by partition, in steps of 1 GB per worker, and give rows new ids. Rewriting each file in place would need neither.
-- The tables of the fault suite are small, and therefore copy-on-write.
 - A row change of a durable job does not wait for, or get, priority.

@@ -106,6 +106,8 @@ final class JoinFormGenerator {
             "s.c_integer = 1 AND s.c_bigint = 1 AND s.c_text = 'a'",
             "s.c_bigint - 1 IN (SELECT k FROM tiny WHERE k * 2 = 0)");
     return pickOne(
+            "SELECT k, lag(c_date) OVER w, lead(k, 1, -1) OVER w, rank() OVER w, sum(c_bigint) OVER w FROM skewed a WHERE %2$s WINDOW w AS (PARTITION BY c_integer ORDER BY k DESC) ORDER BY 1",
+            "SELECT s.k, count(a.k) FROM skewed s LEFT JOIN large a ON a.k = s.c_integer AND %s AND %s GROUP BY 1 ORDER BY 1",
             "SELECT a.c_integer, count(*), sum(s.k) FROM large a JOIN skewed s ON a.k = s.k WHERE %s AND %s GROUP BY 1 ORDER BY 1",
             "SELECT a.k, count(*), min(s.c_text) FROM skewed s, large a WHERE a.k = s.k + 1 AND %s AND %s GROUP BY 1 ORDER BY 1")
         .formatted(filter, createCondition("a"));

@@ -109,6 +109,9 @@ class RandomQueryDifferentialTest {
                   SELECT count(*), count(*) FILTER (WHERE spilled_bytes > 0), count(*) FILTER (WHERE retried_task_count > 0)
                   FROM system.jobs WHERE kind = 'query'\
                   """));
+      System.out.println(
+          "Recent jobs that started again: "
+              + CLUSTER.queryRows("SELECT count(DISTINCT job_id) FROM system.finished_stages WHERE job_id LIKE '%.2'"));
     }
     System.out.printf(
         "Compared %d results and %d errors of %d random queries; %d differ; rewrites: %s%n",
