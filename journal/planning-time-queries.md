@@ -22,3 +22,8 @@ work table. The recursive term is converted again for each iteration, because su
 for a nested query that also runs during planning.
 
 A volatile `WITH` query reached the row limit in ordinary use, and is now a [shared stage](shared-rows.md).
+
+## Larger recursions
+
+One could chain shared stages, and find the depth by running the chain with a doubling length. We did not build that: it needs a repeatable recursive term, its plan is quadratic in the depth and exponential for `UNION`,
+and a recursion that multiplies its rows would run far beyond any limit between two checks. Millions of rows need jobs that read the segments of earlier jobs, with their recovery.
