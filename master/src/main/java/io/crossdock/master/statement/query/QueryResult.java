@@ -297,7 +297,7 @@ public final class QueryResult implements StatementResult {
                 : null;
         if (next == null) {
           Optional<SegmentRef> segment = cancellation.waitFor(output);
-          if (isFirstRequest) {
+          if (segmentId == null) {
             replanner.recordSuccess(job);
           }
           return segment;
@@ -305,10 +305,11 @@ public final class QueryResult implements StatementResult {
         job = next;
       }
     } catch (QueryException e) {
-      RunningJob ordinary = isFirstRequest ? replanner.restartIfSpeculative(tracked, job, e) : null;
+      // A job that has started again alone can be speculative too.
+      RunningJob ordinary = segmentId == null ? replanner.restartIfSpeculative(tracked, job, e) : null;
       if (ordinary != null) {
         job = ordinary;
-        canRestart = true;
+        canRestart = isFirstRequest;
         return waitForNextSegment();
       }
       if (!isFirstRequest || e.getSqlState() != SqlState.DISK_FULL) {
