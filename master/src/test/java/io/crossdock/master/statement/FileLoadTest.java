@@ -103,14 +103,136 @@ final class FileLoadTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json", "parquet"})
+  void filenameHasThePathOfEachRow(String format, @TempDir Path files) throws IOException {
+    Path first = Files.createDirectory(files.resolve("day=1")).resolve("a." + format);
+    Path second = Files.createDirectory(files.resolve("day=2")).resolve("b." + format);
+    writeIds(first, format, 3, 1);
+    writeIds(second, format, 2, 4);
+    String source = "read_%s('%s', filename => true)".formatted(format, files);
+
+    assertThat(runSql(session, "SELECT * FROM %s ORDER BY id".formatted(source)))
+        .containsExactly("1|1|" + first, "2|2|" + second, "3|1|" + first, "4|2|" + second);
+    assertThat(
+            runSql(
+                session,
+                "SELECT filename, count(*) FROM %s GROUP BY 1 ORDER BY 1".formatted(source)))
+        .containsExactly(first + "|2", second + "|2");
+    assertThat(
+            runSql(
+                session, "SELECT sum(id) FROM %s WHERE filename = '%s'".formatted(source, second)))
+        .containsExactly("6");
+    assertThat(
+            runSql(
+                session,
+                "SELECT id FROM %s WHERE filename NOT LIKE '%%/b.%%' AND day < 9"
+                    .formatted(source)))
+        .containsExactlyInAnyOrder("1", "3");
+    assertThat(
+            runSql(session, "SELECT min(filename), max(filename), count(filename) FROM " + source))
+        .containsExactly(first + "|" + second + "|4");
+    assertThat(
+            runSql(
+                session,
+                "SELECT id, row_number() OVER (PARTITION BY filename) FROM %s ORDER BY id"
+                    .formatted(source)))
+        .containsExactly("1|2", "2|1", "3|1", "4|2");
+    assertThat(
+            runSql(
+                session,
+                "SELECT * FROM %s WHERE id = 1".formatted(source.replace("true", "false"))))
+        .containsExactly("1|1");
+    assertThat(
+            runSql(
+                session, "SELECT id FROM %s ORDER BY filename DESC, id LIMIT 1".formatted(source)))
+        .containsExactly("2");
+    assertThat(
+            runSql(
+                session,
+                "SELECT count(*) FROM %s WHERE filename IS NULL OR id = 1".formatted(source)))
+        .containsExactly("1");
+    runSql(
+        session,
+        "CREATE OR REPLACE TABLE loaded_files AS SELECT '%s' AS filename".formatted(first));
+    assertThat(
+            runSql(
+                session,
+                "SELECT sum(id) FROM %s JOIN loaded_files USING (filename)".formatted(source)))
+        .containsExactly("4");
+    assertThat(
+            runSql(
+                session,
+                "SELECT sum(id) FROM %s WHERE filename NOT IN (TABLE loaded_files)"
+                    .formatted(source)))
+        .containsExactly("6");
+    assertRefused("SELECT * FROM " + source.replace("true", "'path'"), "true or false");
+  }
+
+  private static void writeIds(Path file, String format, int firstId, int secondId)
+      throws IOException {
+    switch (format) {
+      case "csv" -> Files.writeString(file, "id\n%d\n%d\n".formatted(firstId, secondId));
+      case "json" ->
+          Files.writeString(file, "{\"id\": %d} {\"id\": %d}".formatted(firstId, secondId));
+      default ->
+          runSql(
+              session,
+              "COPY (SELECT * FROM (VALUES (%d), (%d)) t (id)) TO '%s' (FORMAT parquet)"
+                  .formatted(firstId, secondId, file));
+    }
+  }
+
+  @Test
+  void aJobComputesItsPathFromItsScheduledTime(@TempDir Path files) throws IOException {
+    writeIds(files.resolve("2026-03-01.csv"), "csv", 1, 2);
+    writeIds(files.resolve("2026-03-02.csv"), "csv", 3, 4);
+    runSql(session, "CREATE TABLE daily_ids (id int)");
+    runSql(
+        session,
+        "CREATE JOB load_day SCHEDULE '0 9 29 2 *' AS INSERT INTO daily_ids SELECT * FROM read_csv('%s/' || to_char(scheduled_time(), 'YYYY-MM-DD') || '.csv', header => true)"
+            .formatted(files));
+    runSql(session, "EXECUTE JOB load_day FOR TIMESTAMP '2026-03-02'");
+    runSql(session, "WAIT FOR JOB load_day");
+    assertThat(runSql(session, "TABLE daily_ids")).containsExactlyInAnyOrder("3", "4");
+    runSql(session, "EXECUTE JOB load_day FOR TIMESTAMP '2026-03-01'");
+    runSql(session, "WAIT FOR JOB load_day");
+    assertThat(runSql(session, "TABLE daily_ids")).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @Test
+  void aComputedPathIsOneConstantOutsideViews() throws IOException {
+    String query = "SELECT * FROM read_csv('' || '%s')".formatted(writeFile("id\n7\n"));
+    assertThat(runSql(session, query)).containsExactly("7");
+    assertRefused("CREATE VIEW computed AS " + query, "a computed path in a view");
+    assertRefused("SELECT * FROM read_csv(NULL)", "not NULL");
+    runSql(session, "CREATE TABLE paths AS SELECT 'a.csv' AS path");
+    assertRefused(
+        "SELECT * FROM read_csv((SELECT max(path || random()) FROM paths))", "not constant");
+    assertRefused("SELECT * FROM paths, read_csv(path)", "path");
+    runSql(session, "CREATE USER path_reader PASSWORD 'text'");
+    try (Session reader = cluster.openSession("master-1", "path_reader")) {
+      InProcessCluster.assertSqlState(reader, query, "42501");
+    }
+  }
+
+  @Test
+  void filenameReplacesNoColumnOfTheFiles() throws IOException {
+    assertRefused(
+        "SELECT * FROM read_csv('%s', filename => true)"
+            .formatted(writeFile("filename,size\na.txt,1\n")),
+        "conflicts with the files' column");
+  }
+
   @Test
   void typesOrNamesOfATargetDecideTheHeader() throws IOException {
     runSql(session, "CREATE TABLE hubs (name text, gates int)");
     runSql(session, "CREATE TABLE cities (name text, city text)");
     String copy = "COPY %s FROM '%s' (FORMAT csv, HEADER auto)";
-    for (String content : List.of("Lager,Tore\nUlm,5\n", "Ulm,5\n")) {
+    for (String content : List.of("Name,Tore\nUlm,5\n", "Ulm,5\n")) {
       runSql(session, copy.formatted("hubs", writeFile(content)));
     }
+    assertRefused(copy.formatted("hubs", writeFile("Kiel,pending\nUlm,5\n")), HEADER_ERROR);
     runSql(session, copy.formatted("cities", writeFile("Name,City\nAnna,Kiel\n")));
     assertRefused(copy.formatted("cities", writeFile("Ben,Ulm\nAnna,Kiel\n")), HEADER_ERROR);
     assertThat(runSql(session, "TABLE hubs")).containsExactly("Ulm|5", "Ulm|5");
