@@ -24,10 +24,18 @@ Hot keys come from the master's [sample](wrong-estimates.md). The plan has their
 
 ## Measurements
 
-MEASUREMENTS
+6 million rows with 80% on one key, on 8 workers of one core and 512 MB, at a load average of about 90. The ranges are of three alternating runs after one warm-up, and all results were equal.
+
+| | Largest task after the shuffle, in even shares: off; on | Seconds: off; on | Task CPU seconds: off; on |
+| --- | --- | --- | --- |
+| `lag` | 6.4; 1.1 | 2.1-3.5; 0.6-1.2 | 2.0-3.0; 2.8-4.4 |
+| `LEFT JOIN` on NULL keys, with 15 million rows | 1.9; 0.6 | 1.0-1.5; 0.5-0.8 | 1.6-2.0; 1.4-1.7 |
+
+The window costs 1.2 to 1.7 times the CPU time, so three cores' share is a cautious threshold. The scans before the shuffles reached 1.9 even shares, because workers claim their splits.
 
 ## Open
 
+- A median of three groups still gave one task 2.7 even shares; which stage was not traced.
 - `FULL JOIN`, a hot key on both sides, and keys that are computed or come from an aggregation.
 - Windows with other frames, offsets or floating-point sums, and hot partitions among many above a join.
 - The sample ignores the scan's filter.

@@ -32,4 +32,5 @@ This rewrite and that of arrays follow the choice of the join order, and apply o
 ## Open
 
 - A join followed by `DISTINCT ON` still visits every earlier row.
-- A key with many rows is sorted by one task, as in any window.
+- So does a subquery on a derived table with an expression that can fail, such as `m * 5`: the window would evaluate it for the rows of all keys.
+- One task sorts a key with many rows, unless the window can [divide it](hot-keys.md).
