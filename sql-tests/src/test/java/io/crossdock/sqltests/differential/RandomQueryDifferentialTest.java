@@ -111,7 +111,8 @@ class RandomQueryDifferentialTest {
                   """));
       System.out.println(
           "Recent jobs that started again: "
-              + CLUSTER.queryRows("SELECT count(DISTINCT job_id) FROM system.finished_stages WHERE job_id LIKE '%.2'"));
+              + CLUSTER.queryRows(
+                  "SELECT count(DISTINCT job_id) FROM system.finished_stages WHERE job_id LIKE '%.2'"));
     }
     System.out.printf(
         "Compared %d results and %d errors of %d random queries; %d differ; rewrites: %s%n",

@@ -306,7 +306,8 @@ public final class QueryResult implements StatementResult {
       }
     } catch (QueryException e) {
       // A job that has started again alone can be speculative too.
-      RunningJob ordinary = segmentId == null ? replanner.restartIfSpeculative(tracked, job, e) : null;
+      RunningJob ordinary =
+          segmentId == null ? replanner.restartIfSpeculative(tracked, job, e) : null;
       if (ordinary != null) {
         job = ordinary;
         canRestart = isFirstRequest;
