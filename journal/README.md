@@ -102,6 +102,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The optimizer works on plan records](optimizer.md)
 - [Rewrites that remove a shuffle or repeated work](plan-rewrites.md)
 - [Top-N over millions of groups](top-n-aggregation.md)
+- [Top-N from a table's frequent groups](frequent-groups.md)
+- [Hot keys in windows and outer joins](hot-keys.md)
 - [Recursive queries, and other queries that run during planning](planning-time-queries.md)
 - [Rows with several consumers](shared-rows.md)
 - [Queries on other schemas](untuned-queries.md)
@@ -123,10 +125,12 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [JSON, regular expressions and other slow kernels](function-kernels.md)
 - [Timing every operation against DuckDB](kernel-matrix.md)
 - [Partitioning the input of a large partial aggregation](deferred-aggregation.md)
+- [The CPU time of uncached queries](uncached-cpu.md)
 
 ## Tables and files
 
 - [Parquet encodings and the column cache](parquet-encodings.md)
+- [Parquet pages or lighter encodings on the workers' disks](local-encodings.md)
 - [The sort and the writer of a wide join](parquet-writer.md)
 - [Scans and the column cache at 170 million rows per core](column-cache.md)
 - [Reuse of partial aggregates](aggregate-reuse.md)

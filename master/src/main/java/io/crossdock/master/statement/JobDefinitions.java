@@ -14,6 +14,7 @@ import io.crossdock.metastore.lease.JobOwnership;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.sql.MissingComputedPathException;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
@@ -88,6 +89,8 @@ final class JobDefinitions {
       try {
         PlannedQuery.planStatement(
             statements.get(index), List.of(), scope.withPlanEvaluator(PlanEvaluator.DESCRIBING));
+      } catch (MissingComputedPathException _) {
+        // Each run computes its own path.
       } catch (QueryException e) {
         if (index == 0 || e.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED) {
           throw e;
