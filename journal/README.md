@@ -58,6 +58,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Budgets for recovery](recovery-budgets.md)
 - [CPU scheduler](cpu-scheduler.md)
 - [CPU time outside the operators](runtime-overhead.md)
+- [CPU time outside tasks, on separate machines](time-outside-tasks.md)
 - [The fixed cost of a query is mostly cold code](query-fixed-cost.md)
 - [The latency of queries under load](query-tail.md)
 - [Overload](overload.md)
@@ -101,6 +102,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The optimizer works on plan records](optimizer.md)
 - [Rewrites that remove a shuffle or repeated work](plan-rewrites.md)
 - [Top-N over millions of groups](top-n-aggregation.md)
+- [Top-N from a table's frequent groups](frequent-groups.md)
+- [Hot keys in windows and outer joins](hot-keys.md)
 - [Recursive queries, and other queries that run during planning](planning-time-queries.md)
 - [Rows with several consumers](shared-rows.md)
 - [Queries on other schemas](untuned-queries.md)
