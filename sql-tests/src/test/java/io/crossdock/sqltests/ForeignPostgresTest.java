@@ -17,6 +17,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -189,6 +192,36 @@ class ForeignPostgresTest {
       query.join();
     }
     waitUntilDisconnected();
+  }
+
+  /** The lock on {@code gate} stops the master after it has locked {@code busy}. */
+  @Test
+  void aReaderDoesNotWaitBehindALockRequestThatWaitsForItsMaster() throws Exception {
+    runPostgres("CREATE TABLE busy AS SELECT 1 AS id; CREATE TABLE gate AS SELECT 1 AS id; CREATE VIEW gate_view AS TABLE gate");
+    try (Connection gateOwner = server.openConnection();
+        Connection busyOwner = server.openConnection();
+        java.sql.Statement gateStatement = gateOwner.createStatement();
+        java.sql.Statement busyStatement = busyOwner.createStatement();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      gateStatement.execute("BEGIN; LOCK gate");
+      Future<?> query =
+          executor.submit(() ->
+              assertSqlState(
+                  session, "SELECT * FROM ops.public.busy, ops.public.gate_view", "40001"));
+      waitForLockRequest("gate");
+      Future<Boolean> lock = executor.submit(() -> busyStatement.execute("BEGIN; LOCK busy; COMMIT"));
+      waitForLockRequest("busy");
+      gateStatement.execute("COMMIT");
+      query.get();
+      lock.get();
+    }
+    waitUntilDisconnected();
+  }
+
+  private static void waitForLockRequest(String tableName) {
+    String sql =
+        "SELECT pid FROM pg_locks WHERE NOT granted AND relation = '%s'::regclass".formatted(tableName);
+    waitUntil(() -> !runPostgres(sql).isEmpty());
   }
 
   @Test

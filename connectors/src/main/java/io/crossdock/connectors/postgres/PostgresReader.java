@@ -32,6 +32,7 @@ final class PostgresReader implements AutoCloseable {
   private static final long TARGET_FETCH_BYTES = 4 << 20;
 
   private final PostgresEndpoint endpoint;
+  private final String relationSql;
   private final Split.Postgres split;
   private final SecretCipher cipher;
   private final List<DataType> types;
@@ -47,7 +48,9 @@ final class PostgresReader implements AutoCloseable {
       Split.Postgres split,
       List<RuntimeFilter> runtimeFilters,
       SecretCipher cipher) {
-    endpoint = ((ScanSource.PostgresTable) scan.source()).endpoint();
+    ScanSource.PostgresTable table = (ScanSource.PostgresTable) scan.source();
+    endpoint = table.endpoint();
+    relationSql = table.relationSql();
     this.split = split;
     this.cipher = cipher;
     types = scan.columns().stream().map(column -> column.column().type()).toList();
@@ -86,6 +89,7 @@ final class PostgresReader implements AutoCloseable {
               .formatted(endpoint.catalogName()),
           failure);
     }
+    lockRelation(opened);
     PreparedStatement prepared = opened.prepareStatement(query.getSql());
     statement = prepared;
     List<String> parameters = query.getParameters();
@@ -95,6 +99,27 @@ final class PostgresReader implements AutoCloseable {
     }
     prepared.setFetchSize(fetchRowCount);
     return prepared.executeQuery();
+  }
+
+  /**
+   * The master holds the same lock, so this waits only behind an exclusive request that waits for
+   * the master. The server cannot detect that deadlock, which blocks all clients of the relation.
+   */
+  private void lockRelation(Connection opened) throws SQLException {
+    try (java.sql.Statement lock = opened.createStatement()) {
+      lock.execute(
+          "SET LOCAL lock_timeout = '1s'; SELECT FROM %s LIMIT 0; SET LOCAL lock_timeout TO DEFAULT"
+              .formatted(relationSql));
+    } catch (SQLException failure) {
+      if (!"55P03".equals(failure.getSQLState())) {
+        throw failure;
+      }
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "another client of catalog \"%s\" waits for an exclusive lock on %s; repeat the statement"
+              .formatted(endpoint.catalogName(), relationSql),
+          failure);
+    }
   }
 
   private Optional<RowBatch> readRows(ResultSet source) throws SQLException {
