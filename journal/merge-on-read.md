@@ -84,7 +84,7 @@ The existing suites were run once with vectors forced for all tables.
 - From reading the code: an overwrite followed by a `DELETE` in one transaction would have dropped the vectors, and the manifest entry of a removed vector keeps its partition value after an erasure.
 
 The fault suite's table with a sink, compaction and row changes now has vectors, and its counters stay copy-on-write. One of its queries is planned again, and another reads [frequent groups](frequent-groups.md).
-The first runs of the worker and master crashes with them found no violation.
+The first runs of the worker and master crashes with them found no violation. Neither did 800 random queries while a worker was killed repeatedly; 16 of them were planned again, but only 2 retried a task.
 
 ## Open
 
