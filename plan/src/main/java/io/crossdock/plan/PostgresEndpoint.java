@@ -103,6 +103,8 @@ public record PostgresEndpoint(String catalogName, Map<String, String> options) 
     properties.setProperty("loginTimeout", "30");
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("binaryTransfer", "false");
+    // The detail of an error can quote rows that the statement's role must not read.
+    properties.setProperty("logServerErrorDetail", "false");
     String host = getOption("host");
     Connection connection =
         DriverManager.getConnection(

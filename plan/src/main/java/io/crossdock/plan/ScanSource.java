@@ -101,11 +101,11 @@ public sealed interface ScanSource {
    * @param rowCount an estimate
    * @param blockCount that of the largest partition; -1 for a view or foreign table, whose rows
    *     have no position and can differ between two reads
+   * @param formattedColumnNames the columns of types that Crossdock lacks, which it reads as text
    */
   record PostgresTable(
-      String name, PostgresEndpoint endpoint, String relationSql, long rowCount, long blockCount)
-      implements ScanSource {
-    public boolean hasStoredRows() {
+      String name, PostgresEndpoint endpoint, String relationSql, long rowCount, long blockCount, List<String> formattedColumnNames) implements ScanSource {
+ public boolean hasStoredRows() {
       return blockCount >= 0;
     }
   }

@@ -176,6 +176,36 @@ class ForeignPostgresTest {
   }
 
   @Test
+  void readsATypeThatCrossdockLacksAsItsOutput() {
+    assertRows("SELECT ip FROM ops.public.typed WHERE ip = '10.0.0.1'", "10.0.0.1");
+    assertRows("SELECT id FROM ops.public.typed WHERE ip IS NULL AND m IS NULL", "3");
+  }
+
+  @Test
+  void anErrorOmitsItsDetail() {
+    runPostgres(
+        "CREATE TABLE bookings (during int4range, EXCLUDE USING gist (during WITH &&)); INSERT INTO bookings VALUES ('[1,987654)')");
+    assertThatThrownBy(() -> runSql(session, "INSERT INTO ops.public.bookings VALUES ('[2,3)')"))
+        .hasMessageContaining("violates exclusion constraint")
+        .hasMessageNotContaining("987654");
+    waitUntilDisconnected();
+  }
+
+  @Test
+  void insertIsRefusedWhereCopyWouldDiffer() {
+    runPostgres(
+        """
+        CREATE TABLE ruled (id int); CREATE RULE discard AS ON INSERT TO ruled DO INSTEAD NOTHING;
+        CREATE TABLE numbered (id int GENERATED ALWAYS AS IDENTITY, note text)
+        """);
+    assertSqlState(session, "INSERT INTO ops.public.ruled VALUES (1)", "0A000");
+    assertSqlState(session, "INSERT INTO ops.public.numbered VALUES (5, 'a')", "0A000");
+    runSql(session, "INSERT INTO ops.public.numbered (note) VALUES ('b')");
+    assertRows("TABLE ops.public.numbered", "1|b");
+    waitUntilDisconnected();
+  }
+
+  @Test
   void aCancelledQueryLeavesNoConnection() {
     runPostgres("CREATE VIEW sleeping AS SELECT pg_sleep(3600)::text AS result");
     try (Session other = cluster.openSession("master-1")) {

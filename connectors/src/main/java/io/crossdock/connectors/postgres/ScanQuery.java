@@ -54,8 +54,8 @@ final class ScanQuery {
   private final String sql;
 
   ScanQuery(PlanNode.TableScan scan, Split.Postgres split, List<RuntimeFilter> runtimeFilters) {
-    scan.columns()
-        .forEach(column -> sqlByColumn.put(column.column(), formatColumn(column.source())));
+    ScanSource.PostgresTable table = (ScanSource.PostgresTable) scan.source();
+    scan.columns().forEach(column -> sqlByColumn.put(column.column(), formatColumn(column.source(), table)));
     List<String> conditions = new ArrayList<>();
     if (split.startBlock() > 0) {
       conditions.add("ctid >= '(%d,0)'::tid".formatted(split.startBlock()));
@@ -72,7 +72,7 @@ final class ScanQuery {
         "SELECT %s FROM %s%s"
             .formatted(
                 String.join(", ", sqlByColumn.values()),
-                ((ScanSource.PostgresTable) scan.source()).relationSql(),
+                table.relationSql(),
                 conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
   }
 
@@ -84,9 +84,12 @@ final class ScanQuery {
     return parameters;
   }
 
-  /** The cast removes the padding of CHAR, and gives the text of a type that Crossdock lacks. */
-  private static String formatColumn(TableColumn column) {
+  /** The cast removes the padding of CHAR. That of {@code inet} differs from the type's output. */
+  private static String formatColumn(TableColumn column, ScanSource.PostgresTable table) {
     String name = '"' + column.name().replace("\"", "\"\"") + '"';
+    if (table.formattedColumnNames().contains(column.name())) {
+      return "(CASE WHEN pg_catalog.num_nulls(%1$s) = 0 THEN pg_catalog.concat(%1$s) END)".formatted(name);
+    }
     return column.type().kind() == TypeKind.TEXT ? name + "::text" : name;
   }
 

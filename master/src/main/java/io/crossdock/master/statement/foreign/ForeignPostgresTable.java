@@ -89,6 +89,7 @@ record ForeignPostgresTable(
 
   private void copyRows(Connection connection, ForeignWrite write)
       throws SQLException, IOException {
+    checkCopyEqualsInsert(connection, listWrittenColumns(write.getColumnNames()));
     String sql =
         listWrittenColumns(write.getColumnNames()).stream()
             .map(column -> QualifiedName.quoteIdentifier(column.name()))
@@ -98,6 +99,20 @@ record ForeignPostgresTable(
     PGCopyOutputStream output = new PGCopyOutputStream(connection.unwrap(PGConnection.class), sql);
     write.sendRows(output);
     output.endCopy();
+  }
+
+  /** COPY ignores rules, and overrides the values of identity columns. */
+  private void checkCopyEqualsInsert(Connection connection, List<TableColumn> writtenColumns) throws SQLException {
+    if (!PostgresDatabase.queryRows(connection, "SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = ?::regclass AND ev_type = '3'", source.relationSql()).isEmpty()) {
+      throw QueryException.createUnsupported("INSERT into the table %s, which has an INSERT rule,".formatted(source.name()));
+    }
+    List<List<String>> identityNames =
+        PostgresDatabase.queryRows(connection, "SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = ?::regclass AND attidentity = 'a'", source.relationSql());
+    for (TableColumn column : writtenColumns) {
+      if (identityNames.contains(List.of(column.name()))) {
+        throw QueryException.createUnsupported("a value for the GENERATED ALWAYS column \"%s\"; omit it from the column list".formatted(column.name()));
+      }
+    }
   }
 
   private void commitTransaction(Connection connection) {

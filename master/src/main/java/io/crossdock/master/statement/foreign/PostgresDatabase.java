@@ -116,20 +116,15 @@ final class PostgresDatabase implements ForeignCatalog {
         return Optional.empty();
       }
       List<String> size = sizes.getFirst();
+      boolean hasStoredRows = size.getFirst().equals("t");
+      List<List<String>> columnRows = queryRows(connection, COLUMNS_SQL, relationSql);
       ScanSource.PostgresTable source =
-          size.getFirst().equals("t")
-              ? new ScanSource.PostgresTable(
-                  name.toString(),
-                  endpoint,
-                  relationSql,
-                  Long.parseLong(size.get(2)),
-                  Long.parseLong(size.get(1)))
-              : new ScanSource.PostgresTable(
-                  name.toString(), endpoint, relationSql, ASSUMED_VIEW_ROW_COUNT, -1);
-      List<TableColumn> columns =
-          queryRows(connection, COLUMNS_SQL, relationSql).stream()
-              .map(row -> convertColumn(row.get(0), row.get(1), row.get(2)))
-              .toList();
+          new ScanSource.PostgresTable(
+              name.toString(), endpoint, relationSql,
+              hasStoredRows ? Long.parseLong(size.get(2)) : ASSUMED_VIEW_ROW_COUNT,
+              hasStoredRows ? Long.parseLong(size.get(1)) : -1,
+              columnRows.stream().filter(row -> !SHARED_TYPE_NAMES.contains(row.get(2))).map(List::getFirst).toList());
+      List<TableColumn> columns = columnRows.stream().map(row -> convertColumn(row.get(0), row.get(1), row.get(2))).toList();
       if (columns.isEmpty()) {
         throw QueryException.createUnsupported("tables without columns");
       }
@@ -232,7 +227,7 @@ final class PostgresDatabase implements ForeignCatalog {
     }
   }
 
-  private static List<List<String>> queryRows(
+  static List<List<String>> queryRows(
       Connection connection, String sql, String... parameters) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
