@@ -104,8 +104,14 @@ public sealed interface ScanSource {
    * @param formattedColumnNames the columns of types that Crossdock lacks, which it reads as text
    */
   record PostgresTable(
-      String name, PostgresEndpoint endpoint, String relationSql, long rowCount, long blockCount, List<String> formattedColumnNames) implements ScanSource {
- public boolean hasStoredRows() {
+      String name,
+      PostgresEndpoint endpoint,
+      String relationSql,
+      long rowCount,
+      long blockCount,
+      List<String> formattedColumnNames)
+      implements ScanSource {
+    public boolean hasStoredRows() {
       return blockCount >= 0;
     }
   }

@@ -55,7 +55,8 @@ final class ScanQuery {
 
   ScanQuery(PlanNode.TableScan scan, Split.Postgres split, List<RuntimeFilter> runtimeFilters) {
     ScanSource.PostgresTable table = (ScanSource.PostgresTable) scan.source();
-    scan.columns().forEach(column -> sqlByColumn.put(column.column(), formatColumn(column.source(), table)));
+    scan.columns()
+        .forEach(column -> sqlByColumn.put(column.column(), formatColumn(column.source(), table)));
     List<String> conditions = new ArrayList<>();
     if (split.startBlock() > 0) {
       conditions.add("ctid >= '(%d,0)'::tid".formatted(split.startBlock()));
@@ -88,7 +89,8 @@ final class ScanQuery {
   private static String formatColumn(TableColumn column, ScanSource.PostgresTable table) {
     String name = '"' + column.name().replace("\"", "\"\"") + '"';
     if (table.formattedColumnNames().contains(column.name())) {
-      return "(CASE WHEN pg_catalog.num_nulls(%1$s) = 0 THEN pg_catalog.concat(%1$s) END)".formatted(name);
+      return "(CASE WHEN pg_catalog.num_nulls(%1$s) = 0 THEN pg_catalog.concat(%1$s) END)"
+          .formatted(name);
     }
     return column.type().kind() == TypeKind.TEXT ? name + "::text" : name;
   }

@@ -102,15 +102,26 @@ record ForeignPostgresTable(
   }
 
   /** COPY ignores rules, and overrides the values of identity columns. */
-  private void checkCopyEqualsInsert(Connection connection, List<TableColumn> writtenColumns) throws SQLException {
-    if (!PostgresDatabase.queryRows(connection, "SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = ?::regclass AND ev_type = '3'", source.relationSql()).isEmpty()) {
-      throw QueryException.createUnsupported("INSERT into the table %s, which has an INSERT rule,".formatted(source.name()));
+  private void checkCopyEqualsInsert(Connection connection, List<TableColumn> writtenColumns)
+      throws SQLException {
+    if (!PostgresDatabase.queryRows(
+            connection,
+            "SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = ?::regclass AND ev_type = '3'",
+            source.relationSql())
+        .isEmpty()) {
+      throw QueryException.createUnsupported(
+          "INSERT into the table %s, which has an INSERT rule,".formatted(source.name()));
     }
     List<List<String>> identityNames =
-        PostgresDatabase.queryRows(connection, "SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = ?::regclass AND attidentity = 'a'", source.relationSql());
+        PostgresDatabase.queryRows(
+            connection,
+            "SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = ?::regclass AND attidentity = 'a'",
+            source.relationSql());
     for (TableColumn column : writtenColumns) {
       if (identityNames.contains(List.of(column.name()))) {
-        throw QueryException.createUnsupported("a value for the GENERATED ALWAYS column \"%s\"; omit it from the column list".formatted(column.name()));
+        throw QueryException.createUnsupported(
+            "a value for the GENERATED ALWAYS column \"%s\"; omit it from the column list"
+                .formatted(column.name()));
       }
     }
   }

@@ -120,11 +120,19 @@ final class PostgresDatabase implements ForeignCatalog {
       List<List<String>> columnRows = queryRows(connection, COLUMNS_SQL, relationSql);
       ScanSource.PostgresTable source =
           new ScanSource.PostgresTable(
-              name.toString(), endpoint, relationSql,
+              name.toString(),
+              endpoint,
+              relationSql,
               hasStoredRows ? Long.parseLong(size.get(2)) : ASSUMED_VIEW_ROW_COUNT,
               hasStoredRows ? Long.parseLong(size.get(1)) : -1,
-              columnRows.stream().filter(row -> !SHARED_TYPE_NAMES.contains(row.get(2))).map(List::getFirst).toList());
-      List<TableColumn> columns = columnRows.stream().map(row -> convertColumn(row.get(0), row.get(1), row.get(2))).toList();
+              columnRows.stream()
+                  .filter(row -> !SHARED_TYPE_NAMES.contains(row.get(2)))
+                  .map(List::getFirst)
+                  .toList());
+      List<TableColumn> columns =
+          columnRows.stream()
+              .map(row -> convertColumn(row.get(0), row.get(1), row.get(2)))
+              .toList();
       if (columns.isEmpty()) {
         throw QueryException.createUnsupported("tables without columns");
       }
@@ -227,8 +235,8 @@ final class PostgresDatabase implements ForeignCatalog {
     }
   }
 
-  static List<List<String>> queryRows(
-      Connection connection, String sql, String... parameters) throws SQLException {
+  static List<List<String>> queryRows(Connection connection, String sql, String... parameters)
+      throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setString(index + 1, parameters[index]);
