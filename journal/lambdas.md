@@ -55,3 +55,12 @@ So the new scalar names are looked up among user functions first. New functions 
 | `regexp_extract_all`; `levenshtein`; `median` | 1,304; 1,784; 90 | 1,566; 1,663; 30 | |
 | `json_extract_scalar` | 3,025, then **1,078** | 625 | A chain over `try_cast` missed the evaluator's single pass. A column is now validated beside the chain |
 | `JSON_TABLE` of 500,000 documents | 6,893 | 204 | Against `unnest(json_extract_string(...))`. The path interpreter normalizes each document and each item again. Not fixed |
+
+## What an independent tester found
+
+| Find | Wrong assumption | Now |
+| --- | --- | --- |
+| `count(DISTINCT x)` exceeded `count(*)` over the same `ROWS` window | That an extra sort key only chooses among valid orders of peers. All functions of a window must share one order | Refused |
+| `try` in a user function caught the errors of the caller's argument | That inlining keeps the meaning | Refused |
+| `SHOW CREATE VIEW` omitted the column list | That the stored query includes it | Printed |
+| `UNION BY NAME` in a recursion was an internal error | | Refused |

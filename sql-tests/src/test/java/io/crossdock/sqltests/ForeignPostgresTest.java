@@ -182,6 +182,11 @@ class ForeignPostgresTest {
   }
 
   @Test
+  void keepsThePaddingOfChar() {
+    assertRows("SELECT octet_length(c), c LIKE 'ab  ' FROM ops.public.typed WHERE c = 'ab'", "4|t");
+  }
+
+  @Test
   void anErrorOmitsItsDetail() {
     runPostgres(
         "CREATE TABLE bookings (during int4range, EXCLUDE USING gist (during WITH &&)); INSERT INTO bookings VALUES ('[1,987654)')");

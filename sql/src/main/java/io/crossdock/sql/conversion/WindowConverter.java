@@ -127,10 +127,6 @@ final class WindowConverter {
       filterColumn =
           builder.computeColumn(
               filterColumn == null ? isFirst : new Expression.And(List.of(filterColumn, isFirst)));
-      if (frame.mode() == WindowCall.FrameMode.ROWS) {
-        // Among peers, the occurrence that counts must precede the others.
-        sortKeys = Plans.concatenate(sortKeys, List.of(new SortKey(occurrence, true, false)));
-      }
     }
     builder.addWindowCall(
         partitionKeys,
@@ -154,6 +150,9 @@ final class WindowConverter {
         || frame.exclusion() != WindowCall.Exclusion.NO_OTHERS) {
       throw QueryException.createUnsupported(
           "DISTINCT in a window whose frame has EXCLUDE or does not start at UNBOUNDED PRECEDING");
+    } else if (frame.mode() == WindowCall.FrameMode.ROWS && frame.end().kind() != BoundKind.UNBOUNDED_FOLLOWING) {
+      // The two sorts can order peers differently.
+      throw QueryException.createUnsupported("DISTINCT in a ROWS frame that ends before the partition; use RANGE or GROUPS");
     }
     List<Column> keys =
         Stream.of(

@@ -59,6 +59,10 @@ final class FunctionExpander {
     RelationResolver.ResolvedFunction function =
         name == null ? null : functionFinder.apply(name).orElse(null);
     if (function == null && !(construct instanceof Construct.QualifiedFunction)) {
+      if (depth > 0 && construct.equals(new Construct.Function("try"))) {
+        // It would also catch the errors of the inlined arguments.
+        throw QueryException.createUnsupported("try in the body of a function");
+      }
       SqlNode expansion = name == null ? null : ExtensionMacros.expandCall(name.name(), operands);
       return expansion != null ? expansion : SyntaxNodes.createCall(construct, operands);
     } else if (function == null

@@ -2,7 +2,9 @@ package io.crossdock.master.statement.query;
 
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.crossdock.plan.table.TableColumn;
 import com.google.common.collect.Streams;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.metastore.catalog.Relation;
@@ -34,15 +36,14 @@ final class ObjectDefinitions {
     return createRows(
         switch (relation.kind()) {
           case TABLE -> formatTable(name, scope.loadTable(relation));
-          case VIEW -> "CREATE VIEW %s AS %s".formatted(name, relation.definitionSql());
+          case VIEW -> "CREATE VIEW %s%s AS %s".formatted(name, formatColumnNames(requireNonNullElse(relation.viewColumnNames(), List.of())), relation.definitionSql());
           case MATERIALIZED_VIEW -> {
             Statement.CreateMaterializedView create =
                 (Statement.CreateMaterializedView)
                     SqlParser.parseStatements(requireNonNull(relation.definitionSql()))
                         .getFirst()
                         .statement();
-            yield "CREATE MATERIALIZED VIEW %s%s AS %s"
-                .formatted(name, formatOptions(create.options()), create.query().sql());
+            yield "CREATE MATERIALIZED VIEW %s%s%s AS %s".formatted(name, formatColumnNames(scope.loadTable(relation).getColumns().stream().map(TableColumn::name).toList()), formatOptions(create.options()), create.query().sql());
           }
           case SOURCE -> throw QueryException.createUnsupported("SHOW CREATE of a source");
         });
@@ -84,6 +85,10 @@ final class ObjectDefinitions {
                         column.nullable() ? "" : " NOT NULL"))
             .collect(Collectors.joining(",\n"));
     return "CREATE TABLE %s (\n%s\n)%s".formatted(name, columns, formatOptions(table.getOptions()));
+  }
+
+  private static String formatColumnNames(List<String> names) {
+    return names.isEmpty() ? "" : names.stream().map(QualifiedName::quoteIdentifier).collect(Collectors.joining(", ", " (", ")"));
   }
 
   private static String formatOptions(Map<String, String> options) {
