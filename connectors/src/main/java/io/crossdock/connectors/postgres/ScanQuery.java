@@ -85,14 +85,19 @@ final class ScanQuery {
     return parameters;
   }
 
-  /** The cast to text removes the padding of CHAR. That of {@code inet} differs from the type's output. */
+  /**
+   * The cast to text removes the padding of CHAR. That of {@code inet} differs from the type's
+   * output.
+   */
   private static String formatColumn(TableColumn column, ScanSource.PostgresTable table) {
     String name = '"' + column.name().replace("\"", "\"\"") + '"';
     if (table.formattedColumnNames().contains(column.name())) {
       return "(CASE WHEN pg_catalog.num_nulls(%1$s) = 0 THEN pg_catalog.concat(%1$s) END)"
           .formatted(name);
     }
-    return column.type().kind() == TypeKind.TEXT && !column.type().isBpchar() ? name + "::text" : name;
+    return column.type().kind() == TypeKind.TEXT && !column.type().isBpchar()
+        ? name + "::text"
+        : name;
   }
 
   /** Returns "true" for a part that PostgreSQL could evaluate differently. */
@@ -133,7 +138,8 @@ final class ScanQuery {
   }
 
   private boolean canCompare(Column column) {
-    return sqlByColumn.containsKey(column) && !column.type().isBpchar()
+    return sqlByColumn.containsKey(column)
+        && !column.type().isBpchar()
         && (ORDERED_KINDS.contains(column.type().kind()) || column.type().kind() == TypeKind.TEXT);
   }
 

@@ -13,7 +13,6 @@ import io.crossdock.plan.WindowCall;
 import io.crossdock.plan.WindowCall.BoundKind;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.decorrelation.Repeatability;
-import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.validation.AlgebraNodes;
 import io.crossdock.vector.DataType;
@@ -150,9 +149,11 @@ final class WindowConverter {
         || frame.exclusion() != WindowCall.Exclusion.NO_OTHERS) {
       throw QueryException.createUnsupported(
           "DISTINCT in a window whose frame has EXCLUDE or does not start at UNBOUNDED PRECEDING");
-    } else if (frame.mode() == WindowCall.FrameMode.ROWS && frame.end().kind() != BoundKind.UNBOUNDED_FOLLOWING) {
+    } else if (frame.mode() == WindowCall.FrameMode.ROWS
+        && frame.end().kind() != BoundKind.UNBOUNDED_FOLLOWING) {
       // The two sorts can order peers differently.
-      throw QueryException.createUnsupported("DISTINCT in a ROWS frame that ends before the partition; use RANGE or GROUPS");
+      throw QueryException.createUnsupported(
+          "DISTINCT in a ROWS frame that ends before the partition; use RANGE or GROUPS");
     }
     List<Column> keys =
         Stream.of(

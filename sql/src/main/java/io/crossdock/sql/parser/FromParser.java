@@ -161,7 +161,9 @@ final class FromParser {
               .formatted(name));
     }
     SqlCall union = (SqlCall) query;
-    if (union.operand(1) instanceof SqlSelect term && SyntaxNodes.findConstruct(term.getSelectList().getFirst()) instanceof Construct.UnionColumns) {
+    if (union.operand(1) instanceof SqlSelect term
+        && SyntaxNodes.findConstruct(term.getSelectList().getFirst())
+            instanceof Construct.UnionColumns) {
       throw QueryException.createUnsupported("UNION BY NAME in a recursive query");
     }
     WorkTable workTable =

@@ -4,10 +4,10 @@ import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.crossdock.plan.table.TableColumn;
 import com.google.common.collect.Streams;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation.Rows;
@@ -36,14 +36,27 @@ final class ObjectDefinitions {
     return createRows(
         switch (relation.kind()) {
           case TABLE -> formatTable(name, scope.loadTable(relation));
-          case VIEW -> "CREATE VIEW %s%s AS %s".formatted(name, formatColumnNames(requireNonNullElse(relation.viewColumnNames(), List.of())), relation.definitionSql());
+          case VIEW ->
+              "CREATE VIEW %s%s AS %s"
+                  .formatted(
+                      name,
+                      formatColumnNames(requireNonNullElse(relation.viewColumnNames(), List.of())),
+                      relation.definitionSql());
           case MATERIALIZED_VIEW -> {
             Statement.CreateMaterializedView create =
                 (Statement.CreateMaterializedView)
                     SqlParser.parseStatements(requireNonNull(relation.definitionSql()))
                         .getFirst()
                         .statement();
-            yield "CREATE MATERIALIZED VIEW %s%s%s AS %s".formatted(name, formatColumnNames(scope.loadTable(relation).getColumns().stream().map(TableColumn::name).toList()), formatOptions(create.options()), create.query().sql());
+            yield "CREATE MATERIALIZED VIEW %s%s%s AS %s"
+                .formatted(
+                    name,
+                    formatColumnNames(
+                        scope.loadTable(relation).getColumns().stream()
+                            .map(TableColumn::name)
+                            .toList()),
+                    formatOptions(create.options()),
+                    create.query().sql());
           }
           case SOURCE -> throw QueryException.createUnsupported("SHOW CREATE of a source");
         });
@@ -88,7 +101,11 @@ final class ObjectDefinitions {
   }
 
   private static String formatColumnNames(List<String> names) {
-    return names.isEmpty() ? "" : names.stream().map(QualifiedName::quoteIdentifier).collect(Collectors.joining(", ", " (", ")"));
+    return names.isEmpty()
+        ? ""
+        : names.stream()
+            .map(QualifiedName::quoteIdentifier)
+            .collect(Collectors.joining(", ", " (", ")"));
   }
 
   private static String formatOptions(Map<String, String> options) {
