@@ -63,12 +63,16 @@ The six fault scenarios reported no violation of a stream's promise with this de
 
 ## The 7 s of a statement
 
-A simulated job with 4 s for each write, restore and table commit showed it: a sink commits every 8 s, while a view of the same source is paused and resumed. The sink's first delay was 2 s, because it waited for half of its own duration
+A simulated job with 4 s for each write, restore and table commit showed one cause: a sink commits every 8 s, while a view of the same source is paused and resumed. The sink's first delay was 2 s, because it waited for half of its own duration
 for the resumed view, whose first checkpoint also restores. The view then ran out of phase, and each of its commits blocked the coordinator's thread for 4 s.
 
 Moving the commits to other threads would let two of them race for the job's progress record and its packs. The schedule was changed instead: a first checkpoint is awaited for 0.5 s only, and an unattached deployment
 takes its barriers and commits together with the attached ones, unless those are overdue. It pays with up to one more cycle of its own. In the simulation, with statements every 5, 14 and 29 s for 9 minutes,
 no commit of the sink is now more than 1 s late. The two changes were not measured apart.
+
+**The real cluster did not follow:** the longest invisibility was 24.6 and 25.1 s in two runs, against 17 s without statements. Its log shows that a resume now costs at most 1.4 s, and that the rest is another cause.
+A `PAUSE JOB` during a commit makes that commit conflict, and the next attempt writes the metadata of all tables again. Two of them made one checkpoint take 16.8 s instead of 8.4. The simulation cannot show that,
+because no statement interrupts its commits. The remedy is to keep the prepared versions of the unchanged tables when `CheckpointLog` throws `OutputsChangedException`. It is not built.
 
 `RestartThrottle` is back for the statements that still restart a job, such as `ALTER SOURCE`. It should not have been deleted.
 

@@ -57,12 +57,28 @@ and a commit that may not be early merely waits. The price is that the store get
 
 The log names no file and no holder, only a range of batch numbers for each worker. A new epoch asks all workers to upload what they have of those ranges. The table metadata is one more batch of a worker.
 
+### Measurements
+
+The same setup as above, in single runs of 26 s, one after the other, on a shared machine with a load average of 25 to 130.
+
+| Freshness p50; p99, s | Interval of 500 ms | 100 ms | Checkpoint duration p50; maximum at 500 ms |
+| --- | ---: | ---: | ---: |
+| `'blob_store'` | 1.06; 3.23 | 1.03; 2.39 | 0.45; 2.24 |
+| `'workers'`, waiting for a listing in every tenth commit | 0.84; 2.12 | 0.72; 2.24 | 0.37; 1.50 |
+| **`'workers'`** | **0.56; 1.04** | 0.59; 1.52 | 0.15; 0.28 |
+
+The masters used 17.6 CPU seconds for 42 checkpoints, against 15.4 for 36 without staging. **The target of 0.5 s is missed, and the first design was faster** (0.54 s): this Garage takes the files of only 1.7 checkpoints per second,
+so the pacing sets the interval, and 100 ms gains nothing. For the same reason, an `ALTER SOURCE` waited about 28 s for the backlog in one run. Uploading only what is still live is what stands in the way.
+
+During a pause of Garage for 40 s, a view at 100 ms hid events for at most **2.4 s**, against 42 s without staging.
+
 ### Mistakes on the way
 
 - **Early commits had no backpressure.** At an interval of 100 ms, three views and a sink wrote more files than a local Garage took. The backlog grew unseen, and the next statement made the job wait for it.
   That wait timed out after 20 s, and the job showed no event for over a minute: freshness p50 0.54 s, p99 62 s. The first design had hidden this, because it uploaded only what was still live.
   The interval is now at least a twentieth of the backlog's age, and the wait times out only without progress. In a simulation with a slow store, a statement waits 7 minutes without that pacing, and under 1 with it.
   The price is an interval of 2 s after a stall of 40 s, where the longest invisibility had been 1.35 s without pacing.
+- Every tenth commit waited up to 1 s for a listing of the table's metadata directory, which the uploads had made slow. An early commit now takes only a finished listing.
 - Both designs stopped committing in the fault scenario's outage of the store, this one after 8 s. A commit read a manifest that it had staged 40 checkpoints earlier, and that no cache had. The master now keeps its live staged manifests for 15 minutes.
 - The first recovery gave up after 10 minutes without a reply, also with no worker alive. After a downtime beyond Kafka's retention, it would have discarded checkpoints that the workers' disks still had.
   The wait now starts with the first live worker, and lasts an hour if the topic may have lost the events (`UploadRecoveryTest`).
@@ -78,7 +94,7 @@ The log names no file and no holder, only a range of batch numbers for each work
 scripts/test.sh -pl fault-tests -am -Dtest=FaultScenarioTest -Dfaults.scenarios=STAGED_CHECKPOINTS
 ```
 
-It ran once, before the pacing and the kept manifests, with four replays and no violation. After the loss of all disks, the replay had finished 6 s after its start.
+Seeds 1 and 2 each had four replays and no violation. After the loss of all disks, the first replay commit took 6 s. Only seed 2 had the pacing and the kept manifests, and its staged outputs advanced through the whole outage of 2 minutes.
 
 ## What remains before it can be the default
 
