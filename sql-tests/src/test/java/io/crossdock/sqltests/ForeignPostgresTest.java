@@ -304,6 +304,19 @@ class ForeignPostgresTest {
   }
 
   @Test
+  void aGrantOnTheCatalogOmitsTheSystemSchemas() {
+    runSql(session, "CREATE USER analyst PASSWORD 'text'");
+    runSql(session, "GRANT SELECT ON CATALOG ops TO analyst");
+    try (Session analyst = cluster.openSession("master-1", "analyst")) {
+      assertThat(runSql(analyst, "SELECT count(*) FROM ops.public.typed")).containsExactly("3");
+      assertSqlState(analyst, "SELECT usename FROM ops.pg_catalog.pg_shadow", "42501");
+      assertSqlState(analyst, "TABLE ops.information_schema.user_mapping_options", "42501");
+      runSql(session, "GRANT SELECT ON ops.pg_catalog.pg_am TO analyst");
+      assertThat(runSql(analyst, "SELECT amname FROM ops.pg_catalog.pg_am")).contains("btree");
+    }
+  }
+
+  @Test
   void thePasswordIsInNoPlanOrError() {
     assertThat(String.join("", runSql(session, "EXPLAIN ANALYZE TABLE ops.public.typed")))
         .contains("ops.public.typed")

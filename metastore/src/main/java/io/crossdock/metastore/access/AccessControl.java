@@ -128,8 +128,11 @@ public final class AccessControl {
     }
   }
 
+  /** A grant on the catalog omits PostgreSQL's system schemas, which can hold passwords. */
   public boolean hasForeignPrivilege(ForeignName table, Privilege privilege) {
-    return hasPrivilege(null, Grants.buildCatalogKey(table.catalog()), privilege)
+    boolean isSystemSchema =
+        table.schema().startsWith("pg_") || table.schema().equals("information_schema");
+    return (!isSystemSchema && hasPrivilege(null, Grants.buildCatalogKey(table.catalog()), privilege))
         || hasPrivilege(null, Grants.buildForeignKey(table), privilege);
   }
 
