@@ -79,9 +79,7 @@ class CacheRecoveryTest {
     checkSummary();
     long tableBytes =
         Long.parseLong(
-            cluster
-                .queryRows("SELECT sum(size_bytes) FROM \"numbers$files\"")
-                .getFirst());
+            cluster.queryRows("SELECT sum(size_bytes) FROM \"numbers$files\"").getFirst());
     cluster.getCommands().startCluster(List.of("--workers=5"));
     waitForShardHolders(5);
     checkSummary();

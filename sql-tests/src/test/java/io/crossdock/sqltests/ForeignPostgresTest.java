@@ -232,7 +232,8 @@ class ForeignPostgresTest {
   /** The lock on {@code gate} stops the master after it has locked {@code busy}. */
   @Test
   void aReaderDoesNotWaitBehindALockRequestThatWaitsForItsMaster() throws Exception {
-    runPostgres("CREATE TABLE busy AS SELECT 1 AS id; CREATE TABLE gate AS SELECT 1 AS id; CREATE VIEW gate_view AS TABLE gate");
+    runPostgres(
+        "CREATE TABLE busy AS SELECT 1 AS id; CREATE TABLE gate AS SELECT 1 AS id; CREATE VIEW gate_view AS TABLE gate");
     try (Connection gateOwner = server.openConnection();
         Connection busyOwner = server.openConnection();
         java.sql.Statement gateStatement = gateOwner.createStatement();
@@ -244,7 +245,8 @@ class ForeignPostgresTest {
               assertSqlState(
                   session, "SELECT * FROM ops.public.busy, ops.public.gate_view", "40001"));
       waitForLockRequest("gate");
-      Future<Boolean> lock = executor.submit(() -> busyStatement.execute("BEGIN; LOCK busy; COMMIT"));
+      Future<Boolean> lock =
+          executor.submit(() -> busyStatement.execute("BEGIN; LOCK busy; COMMIT"));
       waitForLockRequest("busy");
       gateStatement.execute("COMMIT");
       query.get();
@@ -255,7 +257,8 @@ class ForeignPostgresTest {
 
   private static void waitForLockRequest(String tableName) {
     String sql =
-        "SELECT pid FROM pg_locks WHERE NOT granted AND relation = '%s'::regclass".formatted(tableName);
+        "SELECT pid FROM pg_locks WHERE NOT granted AND relation = '%s'::regclass"
+            .formatted(tableName);
     waitUntil(() -> !runPostgres(sql).isEmpty());
   }
 

@@ -132,7 +132,8 @@ public final class AccessControl {
   public boolean hasForeignPrivilege(ForeignName table, Privilege privilege) {
     boolean isSystemSchema =
         table.schema().startsWith("pg_") || table.schema().equals("information_schema");
-    return (!isSystemSchema && hasPrivilege(null, Grants.buildCatalogKey(table.catalog()), privilege))
+    return (!isSystemSchema
+            && hasPrivilege(null, Grants.buildCatalogKey(table.catalog()), privilege))
         || hasPrivilege(null, Grants.buildForeignKey(table), privilege);
   }
 
