@@ -102,6 +102,7 @@ public sealed interface ScanSource {
    * @param blockCount that of the largest partition; -1 for a view or foreign table, whose rows
    *     have no position and can differ between two reads
    * @param formattedColumnNames the columns of types that Crossdock lacks, which it reads as text
+   * @param relationIds the OIDs of the relation, and then of its partitions and children
    */
   record PostgresTable(
       String name,
@@ -109,8 +110,7 @@ public sealed interface ScanSource {
       String relationSql,
       long rowCount,
       long blockCount,
-      List<String> formattedColumnNames)
-      implements ScanSource {
+      List<String> formattedColumnNames, List<String> relationIds) implements ScanSource {
     public boolean hasStoredRows() {
       return blockCount >= 0;
     }

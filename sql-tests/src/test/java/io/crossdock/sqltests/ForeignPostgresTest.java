@@ -189,6 +189,36 @@ class ForeignPostgresTest {
     assertRows("SELECT octet_length(c), c LIKE 'ab  ' FROM ops.public.typed WHERE c = 'ab'", "4|t");
   }
 
+  /** The statement has resolved the first table, and waits for the size of the second. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE live.rates ALTER rate TYPE numeric(10, 4)",
+        "ALTER SCHEMA live RENAME TO retired; ALTER SCHEMA staged RENAME TO live",
+        "ALTER TABLE staged.rates INHERIT live.rates"
+      })
+  void aDefinitionThatChangesBeforeTheSnapshotFailsTheStatement(String change) throws SQLException {
+    runPostgres(
+        """
+        DROP SCHEMA IF EXISTS live, staged, retired CASCADE; CREATE SCHEMA live; CREATE SCHEMA staged;
+        CREATE TABLE live.rates (rate numeric(10, 2)); CREATE TABLE staged.rates (rate numeric(10, 2));
+        CREATE TABLE IF NOT EXISTS locked (id int)
+        """);
+    try (Connection holder = server.openConnection();
+        java.sql.Statement lock = holder.createStatement()) {
+      lock.execute("BEGIN; LOCK locked");
+      CompletableFuture<Void> query =
+          CompletableFuture.runAsync(
+              () -> assertSqlState(session, "SELECT rate FROM ops.live.rates, ops.public.locked", "40001"),
+              Thread::startVirtualThread);
+      waitUntil(() -> !runPostgres("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+      runPostgres(change);
+      lock.execute("COMMIT");
+      query.join();
+    }
+    waitUntilDisconnected();
+  }
+
   @Test
   void anErrorOmitsItsDetail() {
     runPostgres(

@@ -65,7 +65,9 @@ final class PostgresReader implements AutoCloseable {
       }
       return readRows(rows);
     } catch (SQLException failure) {
-      throw endpoint.translateFailure(failure);
+      throw String.valueOf(failure.getMessage()).contains(ScanQuery.REPLACEMENT_MARKER)
+          ? endpoint.createRedefinitionError(relationSql)
+          : endpoint.translateFailure(failure);
     }
   }
 

@@ -31,6 +31,9 @@ import java.util.stream.Stream;
  * the worker applies again.
  */
 final class ScanQuery {
+  /** The query fails with this text if the relation's name now denotes another relation. */
+  static final String REPLACEMENT_MARKER = "crossdock_replaced_relation";
+
   private static final int MAX_PARAMETER_COUNT = 10_000;
 
   /** Both systems compare and order the values of these types alike. */
@@ -58,6 +61,13 @@ final class ScanQuery {
     scan.columns()
         .forEach(column -> sqlByColumn.put(column.column(), formatColumn(column.source(), table)));
     List<String> conditions = new ArrayList<>();
+    // Names and partitions follow the latest catalog, and no lock stops a schema's renaming or ATTACH.
+    conditions.add(
+        "(CASE WHEN E'%s'::regclass::oid = '%s' THEN 'true' ELSE '%s' END)::boolean"
+            .formatted(table.relationSql().replace("\\", "\\\\").replace("'", "''"), table.relationIds().getFirst(), REPLACEMENT_MARKER));
+    if (table.hasStoredRows()) {
+      conditions.add("tableoid = ANY ('{%s}'::oid[])".formatted(String.join(",", table.relationIds())));
+    }
     if (split.startBlock() > 0) {
       conditions.add("ctid >= '(%d,0)'::tid".formatted(split.startBlock()));
     }
@@ -70,11 +80,11 @@ final class ScanQuery {
         .forEachOrdered(condition -> conditions.add(formatCondition(condition)));
     conditions.removeIf("true"::equals);
     sql =
-        "SELECT %s FROM %s%s"
+        "SELECT %s FROM %s WHERE %s"
             .formatted(
                 String.join(", ", sqlByColumn.values()),
                 table.relationSql(),
-                conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+                String.join(" AND ", conditions));
   }
 
   String getSql() {

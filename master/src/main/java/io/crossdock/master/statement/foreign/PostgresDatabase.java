@@ -1,5 +1,8 @@
 package io.crossdock.master.statement.foreign;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import io.crossdock.plan.PostgresEndpoint;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SecretCipher;
@@ -79,6 +82,20 @@ final class PostgresDatabase implements ForeignCatalog {
       """
           .formatted(RELATIONS_SQL, ASSUMED_ROWS_PER_BLOCK);
 
+  private static final String RELATION_IDS_SQL =
+      """
+      WITH RECURSIVE tree (oid, depth) AS (SELECT ?::regclass::oid, 0
+        UNION SELECT inhrelid, 1 FROM pg_catalog.pg_inherits JOIN tree ON inhparent = tree.oid)
+      SELECT oid FROM tree ORDER BY depth, oid
+      """;
+
+  /** What a plan assumes about a relation. */
+  private record Definition(List<List<String>> relationIds, List<List<String>> columns) {
+    static Definition read(Connection connection, String relationSql) throws SQLException {
+      return new Definition(queryRows(connection, RELATION_IDS_SQL, relationSql), queryRows(connection, COLUMNS_SQL, relationSql));
+    }
+  }
+
   /** A domain has its base type. */
   private static final String COLUMNS_SQL =
       """
@@ -94,7 +111,8 @@ final class PostgresDatabase implements ForeignCatalog {
   private final PostgresEndpoint endpoint;
   private final SecretCipher cipher;
   private final Set<String> unlockedRelations = new LinkedHashSet<>();
-  private volatile @Nullable Connection exporter;
+  private final SetMultimap<String, Definition> definitions = Multimaps.synchronizedSetMultimap(HashMultimap.create());
+ private volatile @Nullable Connection exporter;
   private volatile boolean isClosed;
   private @Nullable String snapshotId;
   private boolean hasRangeScans;
@@ -117,7 +135,9 @@ final class PostgresDatabase implements ForeignCatalog {
       }
       List<String> size = sizes.getFirst();
       boolean hasStoredRows = size.getFirst().equals("t");
-      List<List<String>> columnRows = queryRows(connection, COLUMNS_SQL, relationSql);
+      Definition definition = Definition.read(connection, relationSql);
+      definitions.put(relationSql, definition);
+      List<List<String>> columnRows = definition.columns();
       ScanSource.PostgresTable source =
           new ScanSource.PostgresTable(
               name.toString(),
@@ -127,9 +147,9 @@ final class PostgresDatabase implements ForeignCatalog {
               hasStoredRows ? Long.parseLong(size.get(1)) : -1,
               columnRows.stream()
                   .filter(row -> !SHARED_TYPE_NAMES.contains(row.get(2)))
-                  .map(List::getFirst)
-                  .toList());
-      List<TableColumn> columns =
+                  .map(List::getFirst).toList(),
+ definition.relationIds().stream().map(List::getFirst).toList());
+ List<TableColumn> columns =
           columnRows.stream()
               .map(row -> convertColumn(row.get(0), row.get(1), row.get(2)))
               .toList();
@@ -216,11 +236,16 @@ final class PostgresDatabase implements ForeignCatalog {
       for (String relationSql : unlockedRelations) {
         var _ = queryRows(connection, "SELECT FROM %s LIMIT 0".formatted(relationSql));
       }
-      unlockedRelations.clear();
       if (snapshotId == null) {
         snapshotId =
             queryRows(connection, "SELECT pg_catalog.pg_export_snapshot()").getFirst().getFirst();
       }
+      for (String relationSql : unlockedRelations) {
+        if (!definitions.get(relationSql).equals(Set.of(Definition.read(connection, relationSql)))) {
+          throw endpoint.createRedefinitionError(relationSql);
+        }
+      }
+      unlockedRelations.clear();
       return snapshotId;
     } catch (SQLException failure) {
       throw endpoint.translateFailure(failure);
