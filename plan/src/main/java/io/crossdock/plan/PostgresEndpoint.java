@@ -137,7 +137,8 @@ public record PostgresEndpoint(String catalogName, Map<String, String> options) 
   public QueryException createRedefinitionError(String relationSql) {
     return new QueryException(
         SqlState.SERIALIZATION_FAILURE,
-        "the definition of %s in catalog \"%s\" changed during the statement; repeat it".formatted(relationSql, catalogName));
+        "the definition of %s in catalog \"%s\" changed during the statement; repeat it"
+            .formatted(relationSql, catalogName));
   }
 
   /** Keeps the SQLSTATE of an error in the data. The others are no fault of this statement. */

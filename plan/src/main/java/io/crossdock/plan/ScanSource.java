@@ -110,7 +110,9 @@ public sealed interface ScanSource {
       String relationSql,
       long rowCount,
       long blockCount,
-      List<String> formattedColumnNames, List<String> relationIds) implements ScanSource {
+      List<String> formattedColumnNames,
+      List<String> relationIds)
+      implements ScanSource {
     public boolean hasStoredRows() {
       return blockCount >= 0;
     }

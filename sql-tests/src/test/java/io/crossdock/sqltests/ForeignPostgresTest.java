@@ -209,7 +209,9 @@ class ForeignPostgresTest {
       lock.execute("BEGIN; LOCK locked");
       CompletableFuture<Void> query =
           CompletableFuture.runAsync(
-              () -> assertSqlState(session, "SELECT rate FROM ops.live.rates, ops.public.locked", "40001"),
+              () ->
+                  assertSqlState(
+                      session, "SELECT rate FROM ops.live.rates, ops.public.locked", "40001"),
               Thread::startVirtualThread);
       waitUntil(() -> !runPostgres("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
       runPostgres(change);

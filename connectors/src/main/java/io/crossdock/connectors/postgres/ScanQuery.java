@@ -61,12 +61,17 @@ final class ScanQuery {
     scan.columns()
         .forEach(column -> sqlByColumn.put(column.column(), formatColumn(column.source(), table)));
     List<String> conditions = new ArrayList<>();
-    // Names and partitions follow the latest catalog, and no lock stops a schema's renaming or ATTACH.
+    // Names and partitions follow the latest catalog, and no lock stops a schema's renaming or
+    // ATTACH.
     conditions.add(
         "(CASE WHEN E'%s'::regclass::oid = '%s' THEN 'true' ELSE '%s' END)::boolean"
-            .formatted(table.relationSql().replace("\\", "\\\\").replace("'", "''"), table.relationIds().getFirst(), REPLACEMENT_MARKER));
+            .formatted(
+                table.relationSql().replace("\\", "\\\\").replace("'", "''"),
+                table.relationIds().getFirst(),
+                REPLACEMENT_MARKER));
     if (table.hasStoredRows()) {
-      conditions.add("tableoid = ANY ('{%s}'::oid[])".formatted(String.join(",", table.relationIds())));
+      conditions.add(
+          "tableoid = ANY ('{%s}'::oid[])".formatted(String.join(",", table.relationIds())));
     }
     if (split.startBlock() > 0) {
       conditions.add("ctid >= '(%d,0)'::tid".formatted(split.startBlock()));

@@ -92,7 +92,9 @@ final class PostgresDatabase implements ForeignCatalog {
   /** What a plan assumes about a relation. */
   private record Definition(List<List<String>> relationIds, List<List<String>> columns) {
     static Definition read(Connection connection, String relationSql) throws SQLException {
-      return new Definition(queryRows(connection, RELATION_IDS_SQL, relationSql), queryRows(connection, COLUMNS_SQL, relationSql));
+      return new Definition(
+          queryRows(connection, RELATION_IDS_SQL, relationSql),
+          queryRows(connection, COLUMNS_SQL, relationSql));
     }
   }
 
@@ -111,8 +113,9 @@ final class PostgresDatabase implements ForeignCatalog {
   private final PostgresEndpoint endpoint;
   private final SecretCipher cipher;
   private final Set<String> unlockedRelations = new LinkedHashSet<>();
-  private final SetMultimap<String, Definition> definitions = Multimaps.synchronizedSetMultimap(HashMultimap.create());
- private volatile @Nullable Connection exporter;
+  private final SetMultimap<String, Definition> definitions =
+      Multimaps.synchronizedSetMultimap(HashMultimap.create());
+  private volatile @Nullable Connection exporter;
   private volatile boolean isClosed;
   private @Nullable String snapshotId;
   private boolean hasRangeScans;
@@ -147,9 +150,10 @@ final class PostgresDatabase implements ForeignCatalog {
               hasStoredRows ? Long.parseLong(size.get(1)) : -1,
               columnRows.stream()
                   .filter(row -> !SHARED_TYPE_NAMES.contains(row.get(2)))
-                  .map(List::getFirst).toList(),
- definition.relationIds().stream().map(List::getFirst).toList());
- List<TableColumn> columns =
+                  .map(List::getFirst)
+                  .toList(),
+              definition.relationIds().stream().map(List::getFirst).toList());
+      List<TableColumn> columns =
           columnRows.stream()
               .map(row -> convertColumn(row.get(0), row.get(1), row.get(2)))
               .toList();
@@ -241,7 +245,9 @@ final class PostgresDatabase implements ForeignCatalog {
             queryRows(connection, "SELECT pg_catalog.pg_export_snapshot()").getFirst().getFirst();
       }
       for (String relationSql : unlockedRelations) {
-        if (!definitions.get(relationSql).equals(Set.of(Definition.read(connection, relationSql)))) {
+        if (!definitions
+            .get(relationSql)
+            .equals(Set.of(Definition.read(connection, relationSql)))) {
           throw endpoint.createRedefinitionError(relationSql);
         }
       }
