@@ -28,6 +28,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [What the fixes after `5caccb41` cost](cost-of-fixes-after-5caccb41.md)
 - [Where the main job's time goes](time-breakdown.md)
 - [The trial on 8 separate workers](trial-runs.md)
+- [The cluster run after the redesigns](forty-workers.md)
 - [Measuring from inside the cluster](measuring-from-inside.md)
 
 ## Masters and transactions

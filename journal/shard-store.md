@@ -78,6 +78,7 @@ The gain also needs scans that read a shard's row groups in the order in which t
 - Stages whose tasks are not made of shards read mostly from peers, in every execution: the root stage of a scan, which keeps the table's order, and stages by key range. The earlier cache stored those bytes on the reader.
   A projection on the key should be preferred to ranges for tables in S3.
 - A fixed task that an idle worker takes after its wait is read from peers too. Fixed tasks of local files may still be taken at once, so only scans with claims are scheduled alike for both. `non_replica_read_bytes` counts all of these.
+- On [40 workers](forty-workers.md), 6% of the reads came from peers.
 - While queries run, a fill copies only the pages that scans have read. If both replicas of a shard move, its other columns come from the blob store later.
 - A resize and a drain are tested for right answers and for the bytes that they fetch. Their effect on latency under load was not measured.
 - The store keeps Parquet pages, and local tables are still read through the page cache.
