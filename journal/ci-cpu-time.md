@@ -93,3 +93,8 @@ Each Maven build of that phase now has its own session. The effect was not measu
 | `StagedCheckpointTest` | Three `cluster status` commands used a part of its 20 s | It computes the path |
 
 Only the first had failed; the others were found by reading. A failed run now ends with each failure's message and causes, and with a scenario's last warnings.
+
+## The whole run on an idle machine
+
+With one Linux session per build in the second phase, `4ccdd7a9` passed its 4,040 tests in 1,060 s on 32 cores, in one run: 520 s of fault scenarios, then 509 s of the other tests. The target of 900 s is missed.
+The earlier run of 1,549 s had 28 cores and much more stolen time, so the sessions' own gain is unknown.

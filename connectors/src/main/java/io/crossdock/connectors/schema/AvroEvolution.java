@@ -1,5 +1,10 @@
 package io.crossdock.connectors.schema;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
@@ -34,12 +39,22 @@ final class AvroEvolution {
   /** A schema of a subject. Its {@code number} is positive, and increases with registration. */
   record Version(int number, Schema schema) {}
 
-  /** {@code version} first had the name; 0 if the writer's schema or an earlier one has it. */
-  record FieldName(String name, int version) {}
+  /**
+   * @param version the first with the name; 0 if the writer's schema or an earlier one has it
+   * @param isReassigned whether a later version gave the name to another field
+   */
+  record FieldName(String name, int version, boolean isReassigned) {
+    FieldName(String name, int version) {
+      this(name, version, false);
+    }
+  }
 
-  /** {@code encodedDefault} is the default in Avro's binary encoding. */
+  /**
+ * @param encodedDefault the default in Avro's binary encoding
+ * @param evolution what still later versions add to the records in the default
+ */
   @SuppressWarnings("ArrayRecordComponent")
-  record AddedField(Schema schema, byte[] encodedDefault, List<FieldName> names) {}
+  record AddedField(Schema schema, byte[] encodedDefault, List<FieldName> names, Supplier<AvroEvolution> evolution) {}
 
   /** Both by the full name of the writer's record. */
   private final ListMultimap<String, AddedField> addedFields = ArrayListMultimap.create();
@@ -81,7 +96,7 @@ final class AvroEvolution {
   }
 
   private static void addName(List<FieldName> names, FieldName added) {
-    if (names.stream().map(FieldName::name).noneMatch(added.name()::equals)) {
+    if (names.stream().noneMatch(known -> known.name().equals(added.name()) && !known.isReassigned())) {
       names.add(added);
     }
   }
@@ -113,14 +128,17 @@ final class AvroEvolution {
       if (later == null) {
         continue;
       }
+      reassignNames(predecessor, later, knownFields);
       predecessor = later;
       for (Schema.Field field : later.getFields()) {
         List<FieldName> names = findKnownField(later, field, knownFields);
         if (names == null && field.hasDefaultValue()) {
           names = new ArrayList<>();
           if (!JsonProperties.NULL_VALUE.equals(field.defaultVal())) {
-            addedFields.put(
-                written.getFullName(), new AddedField(field.schema(), encodeDefault(field), names));
+            Supplier<AvroEvolution> evolution =
+                Suppliers.memoize(() ->
+                    new AvroEvolution(field.schema(), laterVersions.stream().filter(other -> other.number() > version.number()).toList()));
+            addedFields.put(written.getFullName(), new AddedField(field.schema(), encodeDefault(field), names, evolution));
           }
         }
         if (names != null) {
@@ -129,6 +147,38 @@ final class AvroEvolution {
         }
       }
     }
+  }
+
+  /**
+   * Applies the new aliases of {@code later} that outrank their field's known name: one that the
+   * writer lacks, or that another new alias renames, as in a swap.
+   */
+  private static void reassignNames(Schema predecessor, Schema later, Map<String, List<FieldName>> knownFields) {
+    Map<String, List<FieldName>> previousFields = Map.copyOf(knownFields);
+    Map<String, String> newAliasesByName = new LinkedHashMap<>();
+    for (Schema.Field field : later.getFields()) {
+      Schema.Field previous = predecessor.getField(field.name());
+      field.aliases().stream()
+          .filter(alias -> previousFields.containsKey(alias) && !alias.equals(field.name()))
+          .filter(alias -> previous == null || !previous.aliases().contains(alias))
+          .findFirst()
+          .ifPresent(alias -> newAliasesByName.put(field.name(), alias));
+    }
+    newAliasesByName.forEach((name, alias) -> {
+      List<FieldName> ownNames = previousFields.get(name);
+      List<FieldName> aliasNames = requireNonNull(previousFields.get(alias));
+      if (ownNames == null) {
+        knownFields.put(name, aliasNames);
+      } else if (!ownNames.equals(aliasNames)
+          && (newAliasesByName.containsValue(name) || (!isWritten(ownNames) && isWritten(aliasNames)))) {
+        ownNames.replaceAll(own -> own.name().equals(name) ? new FieldName(name, own.version(), true) : own);
+        knownFields.put(name, aliasNames);
+      }
+    });
+  }
+
+  private static boolean isWritten(List<FieldName> names) {
+    return names.getFirst().version() == 0;
   }
 
   /** Like a column, a field also matches in another letter case. */

@@ -55,12 +55,10 @@ final class AvroSchema implements MessageSchema {
 
   /** Returns a selected field that has a value only because of a version after {@code version}. */
   Optional<String> findLaterField(int version, FieldSelection selection) {
-    return findLaterField(rootSchema, version, selection, new HashSet<>());
+    return findLaterField(rootSchema, evolution, version, selection, new HashSet<>());
   }
 
-  private Optional<String> findLaterField(
-      Schema schema,
-      int version,
+  private Optional<String> findLaterField(Schema schema, AvroEvolution current, int version,
       FieldSelection selection,
       Set<Map.Entry<String, FieldSelection>> visitedRecords) {
     if (schema.getType() != Schema.Type.RECORD) {
@@ -69,29 +67,36 @@ final class AvroSchema implements MessageSchema {
               ? requireNonNull(selection.findField(""))
               : selection;
       return listChildren(schema).stream()
-          .flatMap(child -> findLaterField(child, version, childSelection, visitedRecords).stream())
+          .flatMap(child -> findLaterField(child, current, version, childSelection, visitedRecords).stream())
           .findFirst();
     } else if (!visitedRecords.add(Map.entry(schema.getFullName(), selection))) {
       return Optional.empty();
     }
-    AvroEvolution current = evolution;
     List<FieldName> selectedNames = new ArrayList<>();
     for (Schema.Field field : schema.getFields()) {
       for (FieldName name : selectNames(current.listNames(schema, field), selection)) {
         selectedNames.add(name);
         FieldSelection fieldSelection = requireNonNull(selection.findField(name.name()));
         Optional<String> nested =
-            findLaterField(field.schema(), version, fieldSelection, visitedRecords);
+            findLaterField(field.schema(), current, version, fieldSelection, visitedRecords);
         if (nested.isPresent()) {
           return nested;
         }
       }
     }
     List<String> writtenNames = selectedNames.stream().map(FieldName::name).toList();
-    current.listAddedFields(schema).stream()
-        .flatMap(added -> selectNames(added.names(), selection).stream())
-        .filter(name -> !selection.sharesField(name.name(), writtenNames))
-        .forEach(selectedNames::add);
+    for (AvroEvolution.AddedField added : current.listAddedFields(schema)) {
+      for (FieldName name : selectNames(added.names(), selection)) {
+        if (!selection.sharesField(name.name(), writtenNames)) {
+          selectedNames.add(name);
+          Optional<String> nested =
+              findLaterField(added.schema(), added.evolution().get(), version, requireNonNull(selection.findField(name.name())), visitedRecords);
+          if (nested.isPresent()) {
+            return nested;
+          }
+        }
+      }
+    }
     return selectedNames.stream()
         .filter(name -> name.version() > version)
         .map(FieldName::name)
@@ -103,13 +108,12 @@ final class AvroSchema implements MessageSchema {
    * the first, so that a column outlasts a rename.
    */
   private static List<FieldName> selectNames(List<FieldName> names, FieldSelection selection) {
-    if (names.size() == 1 || !selection.isRow()) {
+    if (!selection.isRow() || (names.size() == 1 && !names.getFirst().isReassigned())) {
       return selection.findField(names.getFirst().name()) == null ? List.of() : names.subList(0, 1);
     }
     List<FieldName> selectedNames = new ArrayList<>();
     for (FieldName name : names) {
-      if (selection.findField(name.name()) != null
-          && !selection.sharesField(name.name(), Lists.transform(selectedNames, FieldName::name))) {
+      if (!name.isReassigned() && selection.findField(name.name()) != null && !selection.sharesField(name.name(), Lists.transform(selectedNames, FieldName::name))) {
         selectedNames.add(name);
       }
     }
@@ -276,7 +280,7 @@ final class AvroSchema implements MessageSchema {
         if (!names.isEmpty()) {
           // A record without fields has no bytes, which would admit no value.
           byte[] bytes = Arrays.copyOf(added.encodedDefault(), added.encodedDefault().length + 1);
-          new Reader(bytes, 0, AvroEvolution.NONE, budget)
+          new Reader(bytes, 0, added.evolution().get(), budget)
               .readField(added.schema(), names, selection, depth, fields);
         }
       }
