@@ -3,8 +3,6 @@ package io.crossdock.connectors.schema;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
@@ -21,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.JsonProperties;
 import org.apache.avro.Schema;
@@ -50,11 +49,15 @@ final class AvroEvolution {
   }
 
   /**
- * @param encodedDefault the default in Avro's binary encoding
- * @param evolution what still later versions add to the records in the default
- */
+   * @param encodedDefault the default in Avro's binary encoding
+   * @param evolution what still later versions add to the records in the default
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record AddedField(Schema schema, byte[] encodedDefault, List<FieldName> names, Supplier<AvroEvolution> evolution) {}
+  record AddedField(
+      Schema schema,
+      byte[] encodedDefault,
+      List<FieldName> names,
+      Supplier<AvroEvolution> evolution) {}
 
   /** Both by the full name of the writer's record. */
   private final ListMultimap<String, AddedField> addedFields = ArrayListMultimap.create();
@@ -96,7 +99,8 @@ final class AvroEvolution {
   }
 
   private static void addName(List<FieldName> names, FieldName added) {
-    if (names.stream().noneMatch(known -> known.name().equals(added.name()) && !known.isReassigned())) {
+    if (names.stream()
+        .noneMatch(known -> known.name().equals(added.name()) && !known.isReassigned())) {
       names.add(added);
     }
   }
@@ -137,8 +141,14 @@ final class AvroEvolution {
           if (!JsonProperties.NULL_VALUE.equals(field.defaultVal())) {
             Supplier<AvroEvolution> evolution =
                 Suppliers.memoize(() ->
-                    new AvroEvolution(field.schema(), laterVersions.stream().filter(other -> other.number() > version.number()).toList()));
-            addedFields.put(written.getFullName(), new AddedField(field.schema(), encodeDefault(field), names, evolution));
+                    new AvroEvolution(
+                        field.schema(),
+                        laterVersions.stream()
+                            .filter(other -> other.number() > version.number())
+                            .toList()));
+            addedFields.put(
+                written.getFullName(),
+                new AddedField(field.schema(), encodeDefault(field), names, evolution));
           }
         }
         if (names != null) {
@@ -153,7 +163,8 @@ final class AvroEvolution {
    * Applies the new aliases of {@code later} that outrank their field's known name: one that the
    * writer lacks, or that another new alias renames, as in a swap.
    */
-  private static void reassignNames(Schema predecessor, Schema later, Map<String, List<FieldName>> knownFields) {
+  private static void reassignNames(
+      Schema predecessor, Schema later, Map<String, List<FieldName>> knownFields) {
     Map<String, List<FieldName>> previousFields = Map.copyOf(knownFields);
     Map<String, String> newAliasesByName = new LinkedHashMap<>();
     for (Schema.Field field : later.getFields()) {
@@ -170,8 +181,10 @@ final class AvroEvolution {
       if (ownNames == null) {
         knownFields.put(name, aliasNames);
       } else if (!ownNames.equals(aliasNames)
-          && (newAliasesByName.containsValue(name) || (!isWritten(ownNames) && isWritten(aliasNames)))) {
-        ownNames.replaceAll(own -> own.name().equals(name) ? new FieldName(name, own.version(), true) : own);
+          && (newAliasesByName.containsValue(name)
+              || (!isWritten(ownNames) && isWritten(aliasNames)))) {
+        ownNames.replaceAll(
+            own -> own.name().equals(name) ? new FieldName(name, own.version(), true) : own);
         knownFields.put(name, aliasNames);
       }
     });

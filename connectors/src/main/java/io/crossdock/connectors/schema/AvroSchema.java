@@ -58,7 +58,10 @@ final class AvroSchema implements MessageSchema {
     return findLaterField(rootSchema, evolution, version, selection, new HashSet<>());
   }
 
-  private Optional<String> findLaterField(Schema schema, AvroEvolution current, int version,
+  private Optional<String> findLaterField(
+      Schema schema,
+      AvroEvolution current,
+      int version,
       FieldSelection selection,
       Set<Map.Entry<String, FieldSelection>> visitedRecords) {
     if (schema.getType() != Schema.Type.RECORD) {
@@ -67,7 +70,8 @@ final class AvroSchema implements MessageSchema {
               ? requireNonNull(selection.findField(""))
               : selection;
       return listChildren(schema).stream()
-          .flatMap(child -> findLaterField(child, current, version, childSelection, visitedRecords).stream())
+          .flatMap(child ->
+              findLaterField(child, current, version, childSelection, visitedRecords).stream())
           .findFirst();
     } else if (!visitedRecords.add(Map.entry(schema.getFullName(), selection))) {
       return Optional.empty();
@@ -90,7 +94,12 @@ final class AvroSchema implements MessageSchema {
         if (!selection.sharesField(name.name(), writtenNames)) {
           selectedNames.add(name);
           Optional<String> nested =
-              findLaterField(added.schema(), added.evolution().get(), version, requireNonNull(selection.findField(name.name())), visitedRecords);
+              findLaterField(
+                  added.schema(),
+                  added.evolution().get(),
+                  version,
+                  requireNonNull(selection.findField(name.name())),
+                  visitedRecords);
           if (nested.isPresent()) {
             return nested;
           }
@@ -113,7 +122,9 @@ final class AvroSchema implements MessageSchema {
     }
     List<FieldName> selectedNames = new ArrayList<>();
     for (FieldName name : names) {
-      if (!name.isReassigned() && selection.findField(name.name()) != null && !selection.sharesField(name.name(), Lists.transform(selectedNames, FieldName::name))) {
+      if (!name.isReassigned()
+          && selection.findField(name.name()) != null
+          && !selection.sharesField(name.name(), Lists.transform(selectedNames, FieldName::name))) {
         selectedNames.add(name);
       }
     }
